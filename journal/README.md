@@ -125,6 +125,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [ci-3: The statement of a client that cancelled and disconnected kept running](ci-3-dropped-cancel-request.md)
 - [ci-4: A move that a type change rolled back did not name that cause](ci-4-unnamed-type-change.md)
 - [ci-5: An instance that waited for a rewind blocked every promotion](ci-5-rewind-blocks-promotion.md)
+- [ci-6: A crashed postmaster's PID kept its instance from starting](ci-6-stale-pid-file.md)
 - [clients-1: A cutover terminates library blocks](clients-1-terminated-blocks.md)
 - [clients-2: A session cutover pauses for 31 s and ends a transaction](clients-2-session-cutover.md)
 - [clients-3: A stale route writes to a released database](clients-3-released-database.md)
@@ -141,6 +142,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [clients-14](clients-14-resharding.md)
 - [clients-15](clients-15-conditional-delete.md)
 - [clients-16: A fragmented request exceeds the header limit](clients-16-fragmented-request.md)
+- [conversion-1: The rewrite of an unlogged GiST index stopped a server's writes](conversion-1-gist-rewrite-outage.md)
 - [core-1: A deposed primary answers 412](core-1-stale-refusal.md)
 - [core-2: A primary that cannot flush is never replaced](core-2-failing-flush.md)
 - [core-3: A paused worker stops every write](core-3-paused-worker.md)
@@ -153,8 +155,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [core-10: An emptied primary is neither replaced nor repaired](core-10-emptied-directory.md)
 - [core-11: An unreadable sector is not repaired](core-11-unreadable-sector.md)
 - [core-12: A replaced member never catches up](core-12-endless-catch-up.md)
+- [Open bugs under a CPU shortage or a burst of load](cpu-shortage-and-bursts.md)
 - [cutover-1: A standby that was catching up closed its healthy primary](cutover-1-switched-segment.md)
 - [cutover-3: A tablespace at a mount point stopped every agent](cutover-3-tablespace-mount-point.md)
+- [cutover-4: A tenant with steady two-phase commits never moves](cutover-4-two-phase-commits.md)
 - [cutover-5: A standby with a tablespace could never be cloned again](cutover-5-tablespace-prevents-clone.md)
 - [cutover-7 and cutover-8: Instances that were being rewound counted as witnesses](cutover-7-empty-witnesses.md)
 - [Cutovers and servers that waited beyond their bound](cutover-bounds.md)
@@ -175,6 +179,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [dashboard-16: Stopped work is shown as running](dashboard-16-old-states.md)
 - [deploy-1: Hosts disagree on ports](deploy-1-ports.md)
 - [deploy-2: A waiting command blocks `supervise`](deploy-2-blocked-supervise.md)
+- [differential-1: Two equal databases ran their foreign keys in different orders](differential-1-trigger-name-order.md)
 - [drivers-1: The field of `EXTRACT` lost its case, and could run statements as a superuser](drivers-1-extract-field.md)
 - [drivers-2: The `regclass` value of a dropped table looked like corruption](drivers-2-dropped-table-oid.md)
 - [drivers-3: A partition with its own identity failed each upgrade, after a clean dry run](drivers-3-partition-identity.md)
@@ -184,6 +189,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [drivers-7: A move failed a migration with a short `lock_timeout` (partly open)](drivers-7-short-lock-timeout.md)
 - [drivers-8: A move's sessions counted toward a database's `CONNECTION LIMIT` (partly open)](drivers-8-connection-limit.md)
 - [drivers-9: A move changed the JSON keys of a view](drivers-9-whole-row-of-join.md)
+- [A server whose maintenance database lacks PL/pgSQL cannot be added](dropped-plpgsql-in-maintenance-database.md)
+- [dropped-plpgsql: A database without PL/pgSQL never moves (open)](dropped-plpgsql.md)
 - [A restore with `--bump-revision` goes unnoticed](etcd-bumped-revision.md)
 - [A failing etcd member blocks the other two](etcd-failing-member.md)
 - [The etcd supervisor loses confirmed writes, or sets an intact directory aside](etcd-lost-writes.md)
@@ -213,6 +220,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tenant stayed under its import's name](import-name-taken.md)
 - [leads-1: A superseded password read a tenant after its return](leads-1-intermediate-password.md)
 - [leads-3: Values and a view that PostgreSQL cannot restore rolled a move back](leads-3-rejected-input.md)
+- [ledger-1: A lost catalog released a copy that had been handed off](ledger-1-catalog-loss-releases-a-hold.md)
+- [ledger-2: A superseded primary rejected requests of the data API](ledger-2-rejection-by-a-superseded-primary.md)
+- [ledger-3: `declare-lost` accepted a running PostgreSQL server](ledger-3-running-postgres-declared-lost.md)
 - [limits-1: Moves of tenants with a `CONNECTION LIMIT` make `pg_basebackup` fail](limits-1-senders-for-a-backup.md)
 - [limits-2: A client that cancels a statement during a cutover is disconnected](limits-2-cancel-during-a-cutover.md)
 - [limits-3: A source's fast restart takes 60 s if its agent is paused during a stream](limits-3-shutdown-with-a-paused-agent.md)
@@ -234,6 +244,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [ops-9: No instance could start while the first etcd member was down](ops-9-first-etcd-member.md)
 - [ops-10: An old catalog leaves a refilled server `rebuilding`](ops-10-old-catalog-strands-server.md)
 - [ops-11: A silent region delays tenant commands by 20 s](ops-11-silent-region.md)
+- [orm-1: After a move, Django and SQLAlchemy misread `hstore`](orm-1-cached-type-oids.md)
+- [orm-2: A restarted PgBouncer answered that a moved tenant does not exist](orm-2-missed-move.md)
+- [orm-3: `tenant pool-mode` exited before the mode applied](orm-3-pool-mode-applied-late.md)
 - [An additional orchestrator moves PgBouncers](pgbouncer-hosts.md)
 - [pgcheck-1: A move ran a tenant's cast to `json` as a superuser](pgcheck-1-cast-to-json.md)
 - [pgcheck-2: A rolled-back export left its views in the source database](pgcheck-2-leftover-read-views.md)
@@ -283,6 +296,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A renamed schema could hide a streamed change](postgres-renamed-schema-in-stream.md)
 - [A slot kept all WAL under `synchronous_standby_names = '*'`](postgres-slot-under-wildcard-standby.md)
 - [A stored OID named another object after a move](postgres-stored-oids.md)
+- [private-type-schema: A superuser's table with a type in a private schema never moved](private-type-schema.md)
 - [recheck-1: A rewound instance was not cloned after it lost its data directory](recheck-1-copied-stamp.md)
 - [recheck-2: A tenant whose OIDs span millions did not move](recheck-2-widely-spread-oids.md)
 - [recheck-3: A creation while a server is down gives a role a second hash](recheck-3-creation-during-an-outage.md)
@@ -317,17 +331,41 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [review-2: A view in the maintenance database runs as a superuser](review-2-closure-table.md)
 - [review-3: the last copy was dropped on the ledger's evidence alone](review-3-ledger-confirms-missing-database.md)
 - [review-4: An uncommitted password change blocks a server's imports](review-4-locked-role.md)
+- [rotation-1: PgBouncer's route returned to a superseded primary](rotation-1-route-to-a-superseded-primary.md)
+- [rotation-2: PgBouncer kept a password that a restore had undone](rotation-2-recurring-generation.md)
+- [runbook-1: A replicated stand-in server could not be restored from backups](runbook-1-all-members-restored.md)
+- [runbook-2: `declare-lost` reported a live tenant as deleted](runbook-2-loss-report-during-recovery.md)
+- [runbook-3: `restart` did not repair a two-instance server after a host was replaced](runbook-3-restart-after-a-replaced-host.md)
+- [runbook-4: PgBouncer kept routes that the catalog and the servers had lost](runbook-4-routes-of-a-lost-history.md)
+- [runbook-5: One prepared `GRANT` kept a quarantine from closing any database](runbook-5-locked-row-prevents-closure.md)
+- [runbook-6: The data API answered 404 to a write that a trigger skipped](runbook-6-write-skipped-by-a-trigger.md)
+- [runbook-7: A recovery to before `tenant adopt` left a departed tenant's database open](runbook-7-recovery-before-adoption.md)
+- [runbook-8: Old disks of all instances of a server were served silently](runbook-8-old-disks-of-all-instances.md)
+- [runbook-9: `status` had no problem while PgBouncer could not read its TLS key](runbook-9-unreadable-tls-file.md)
+- [sequence-1: An erased server and a catalog recovery waited for each other](sequence-1-erased-server-blocks-a-recovery.md)
+- [sequence-2: A replaced catalog made intact members erase their tenants](sequence-2-replaced-catalog-erases-tenants.md)
+- [sequence-3: A hook that failed after restarting PostgreSQL was never retried](sequence-3-retry-after-reinstallation.md)
+- [sequence-4: No rebuild succeeded after an erasing hook had failed](sequence-4-deletions-after-failed-hook.md)
+- [sequence-5: A stale route to an erased server got an SQL error](sequence-5-stale-route-to-erased-server.md)
+- [sequence-6: `server reinstall` erased nothing or never ended after a catalog loss](sequence-6-reinstallation-after-a-catalog-loss.md)
+- [docs 8, 10 and 24: Shared groups, address rules and one hash for each role name](shared-roles-and-address-rules.md)
 - [A silent PgBouncer holds every move of its shard](silent-pgbouncer.md)
 - [simulation-1: A member whose disk has space again stays out of sync](simulation-1-outdated-flush-failure.md)
 - [simulation-2: An intact server stays quarantined after a catalog rollback](simulation-2-quarantine-after-recovery.md)
 - [simulation-3: A diverged standby never catches up](simulation-3-repeated-frame.md)
 - [Restores, webhooks, removals and revocations that did the wrong thing](small-operator-mistakes.md)
 - [Clients waited without limit on a superseded primary](superseded-primary-that-runs.md)
+- [A stopped clock extends a lease, and an adopted primary starts unchecked](suspended-clocks-and-unchecked-starts.md)
 - [A failed writeback is invisible before Linux 5.8](syncfs-on-old-kernels.md)
 - [trace-1: A majority waits, and `status` does not say why](trace-1-unnamed-absent-member.md)
 - [trace-2: A library block succeeded although nothing was committed](trace-2-block-succeeds-without-commit.md)
 - [trace-3: A postmaster admits no session after SIGTERM or SIGSTOP](trace-3-postmaster-admits-no-session.md)
 - [trace-4: The data API answers 404 to the DELETE of a row that exists](trace-4-delete-answers-404.md)
+- [types-1: A table without privileges could not be used or granted after a move](types-1-empty-acl.md)
+- [types-2: Keeping type OIDs changed the data in constants](types-2-data-in-constants.md)
+- [types-3: A view with `CYCLE ... TO 'Y' DEFAULT 'N'` never moved](types-3-cycle-marks.md)
+- [types-4: Every move to a server with an old minor release of `psql` failed](types-4-old-psql.md)
+- [unquoted-names: On an old minor release, an XML namespace ran statements as a superuser](unquoted-names.md)
 - [Failures of an instance that nobody reported](unreported-instance-failures.md)
 - [Failing workflows are only logged](unreported-workflow-failures.md)
 - [upgrade-1: An upgraded agent could not read its ledger](upgrade-1-replay-with-newer-checks.md)
