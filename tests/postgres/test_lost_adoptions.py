@@ -101,6 +101,50 @@ def test_server_without_tenants_and_ledger_is_fenced_unattended(instances, creat
     assert read_database_access(source)["departed.1.old"] is False
 
 
+def wait_for_recovery(cluster, server_count):
+    text = f"the catalog was rebuilt from {server_count} of"
+    wait_until(lambda: text in cluster.run_command("status").stdout, text)
+
+
+@pytest.mark.parametrize("is_server_absent", [True, False])
+def test_database_stays_released_after_a_catalog_rollback(
+    instances, create_cluster, is_server_absent
+):
+    """The old placement has the adoption, and another tenant has taken its name."""
+    source, target = instances
+    cluster = add_external_server(create_cluster, [source])
+    cluster.run_json("tenant", "adopt", "--server=db-0", "released")
+    (catalog,) = cluster.get_processes("catalog")
+    snapshot = catalog.snapshot_disk()
+    url = f"postgresql://postgres@{target.address}/postgres"
+    cluster.run_json("server", "add", "db-1", f"--connection-string={url}")
+    cluster.run_json("tenant", "release", "released", "--yes")
+    cluster.run_json("tenant", "create", "released", "--server=db-1")
+    absent_agents = cluster.get_processes(server="db-1") if is_server_absent else []
+    for process in (*absent_agents, catalog):
+        process.kill()
+    catalog.restore_disk(snapshot)
+    catalog.start()
+    if is_server_absent:
+        wait_for_recovery(cluster, 1)
+    cluster.start()
+    wait_for_recovery(cluster, 2)
+    cluster.wait_until_in_sync()
+
+    # The missing copy shows that a repair pass has ended.
+    take_backup(source)
+    cluster.wait_until_in_sync()
+    cluster.run_json("tenant", "create", "missing", "--server=db-0")
+    restore_backup(source)
+    wait_for_state(cluster, "db-0", "quarantined")
+    cluster.run_json("server", "accept-rollback", "db-0", "--yes")
+    wait_for_problems(cluster, ("missing_copy", "missing"))
+    cluster.run_json("tenant", "delete", "missing", "--yes")
+
+    wait_for_problems(cluster)
+    assert read_database_access(source).get("released")
+
+
 @pytest.mark.xfail(reason="runbook-7", strict=True, raises=TimeoutError)
 def test_rebuilt_catalog_fences_the_departed_tenant(instances, create_cluster):
     source, _ = instances

@@ -64,7 +64,10 @@ def bound_first_epoch(previous: Placement, live_epoch: int, deleted_epoch: int =
     """Return `previous` for a tenant whose copy a server has reported at `live_epoch`.
 
     If `previous` has no server, the catalog has lost the creation, which followed `deleted_epoch`.
+    `adopted_database` is kept only for the same tenant: an earlier one may have been released.
     """
+    if not previous.server or deleted_epoch >= previous.first_epoch:
+        previous = replace(previous, adopted_database=None)
     if previous.server:
         return previous
     min_first_epoch = max(previous.epoch, deleted_epoch) + 1
