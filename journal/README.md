@@ -297,6 +297,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A slot kept all WAL under `synchronous_standby_names = '*'`](postgres-slot-under-wildcard-standby.md)
 - [A stored OID named another object after a move](postgres-stored-oids.md)
 - [private-type-schema: A superuser's table with a type in a private schema never moved](private-type-schema.md)
+- [quarantine-1: A released database was fenced after a catalog rollback](quarantine-1-released-database-fenced.md)
 - [recheck-1: A rewound instance was not cloned after it lost its data directory](recheck-1-copied-stamp.md)
 - [recheck-2: A tenant whose OIDs span millions did not move](recheck-2-widely-spread-oids.md)
 - [recheck-3: A creation while a server is down gives a role a second hash](recheck-3-creation-during-an-outage.md)

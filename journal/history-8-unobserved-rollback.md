@@ -7,10 +7,13 @@ Found by a model that checked histories of requests.
 **Cause.** Only heartbeats told the catalog which position a server had committed.
 
 **Fix.** A server with one member returns its position with each write, and routers report the latest with their
-next poll of the feed. A promotion waits until its orchestrator has run for a second. A report that comes after
+next poll of the feed. A promotion waits until its orchestrator has run for 2 s. A report that comes after
 the promotion quarantines the server, unless an operator has accepted that loss.
 
-**Cost and remainder.** Such a server starts up to a second later, and the data token can now cause its
+**Failed attempt.** With a wait of 1 s, the finder's script still failed 4 of 10 runs: another orchestrator that got the report
+stores positions only once a second. With 2 s it passed 16 of 16.
+
+**Cost and remainder.** Such a server starts up to 2 s later, and the data token can now cause its
 quarantine. It serves the old values until a late report arrives. If the routers have restarted too, no process
 remembers the writes.
 

@@ -56,8 +56,8 @@ ReportedPositions = dict[str, tuple[int, LogPosition]]
 REPORTED_POSITIONS = Table("log-position/", ReportedPositions)["all"]
 MIN_STORE_INTERVAL_SECONDS = 1.0
 STORED_POSITIONS_PER_SECOND = 200
-ROUTER_REPORT_SECONDS = 1.0
-"""Routers report their positions within this time of an orchestrator's start."""
+ROUTER_REPORT_SECONDS = 1.0 + MIN_STORE_INTERVAL_SECONDS
+"""An orchestrator gets and stores the routers' positions within this time of its start."""
 
 _NO_POSITION = (0, EMPTY_LOG_POSITION)
 

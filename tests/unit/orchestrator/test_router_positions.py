@@ -81,3 +81,21 @@ async def test_old_disk_is_refused_after_the_routers_have_restarted_too(region):
     replace_disk(region, "db-0", snapshot)
     region.start("orchestrator", "app")
     await region.wait_for_server("db-0", state="quarantined")
+
+
+@pytest.mark.parametrize("witness_index", [0, 1])
+@pytest.mark.parametrize("delay_seconds", [0.3, 0.6, 0.9])
+@simulate
+async def test_report_to_any_orchestrator_prevents_the_promotion(
+    region, witness_index, delay_seconds
+):
+    witness, other = (region.fleet.app_servers[i] for i in (witness_index, 1 - witness_index))
+    snapshot = await write_unobserved(region)
+    other.kill()
+    witness.process.pause()
+    replace_disk(region, "db-0", snapshot)
+    await asyncio.sleep(1)
+    region.start("orchestrator")
+    await asyncio.sleep(delay_seconds)
+    witness.process.resume()
+    await region.wait_for_server("db-0", state="quarantined", generation=1)
