@@ -3,6 +3,7 @@
 `tests/unit/replication/test_rules.py` does the same for the rules of replication.
 """
 
+import asyncio
 import contextlib
 import functools
 import itertools
@@ -14,6 +15,7 @@ from tenantshift.catalog.moves import MoveTransitions
 from tenantshift.dbserver.serving.data_path import DataPath
 from tenantshift.handoff import cutover, records, tokens
 from tenantshift.handoff import state as ledger_state
+from tenantshift.handoff.held_copies import HeldCopies
 from tenantshift.handoff.source import Source
 from tenantshift.handoff.target import Target
 from tenantshift.protocol.commands import CopyEntry
@@ -69,6 +71,8 @@ def abort_without_floor(patch):
     skip_epoch_floor(patch, records.ExportAborted)
     # With one member, the catalog would also wait for the target. With more, it does not.
     patch(MoveTransitions, "suspect_source", lambda _: None)
+    # Likewise, only a sole member keeps the aborted export open until the target answers.
+    patch(HeldCopies, "wait_for_decision", lambda *_: asyncio.sleep(0))
 
 
 def forget_handoff_on_restart(patch):
