@@ -218,6 +218,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [history-18: abandoned deletion](history-18-abandoned-deletion.md)
 - [history-19: A drain blames capacity while its target is down](history-19-unavailable-target.md)
 - [A tenant stayed under its import's name](import-name-taken.md)
+- [last-1: An index missed rows if its function read a setting in two more ways](last-1-settings-in-defaults.md)
+- [last-2: A view with `SEARCH` before its `CYCLE` marks never moved](last-2-search-before-cycle.md)
+- [last-3: A setting that named an absent tablespace rolled a move back](last-3-absent-tablespace-in-a-setting.md)
+- [last-4: Moves roll back after `plpgsql` is dropped from a maintenance database](last-4-plpgsql-dropped-later.md)
 - [leads-1: A superseded password read a tenant after its return](leads-1-intermediate-password.md)
 - [leads-3: Values and a view that PostgreSQL cannot restore rolled a move back](leads-3-rejected-input.md)
 - [ledger-1: A lost catalog released a copy that had been handed off](ledger-1-catalog-loss-releases-a-hold.md)

@@ -182,6 +182,41 @@ def test_index_that_reads_a_setting_by_name_keeps_its_entries(servers, body, arg
         assert connection.execute(query).rowcount == 2
 
 
+@pytest.mark.parametrize(
+    ("setting", "value"),
+    [
+        ("work_mem", "5MB"),
+        pytest.param(
+            "statement_timeout",
+            "1h",
+            marks=pytest.mark.xfail(reason="last-1", raises=AssertionError),
+        ),
+    ],
+)
+def test_index_that_names_a_setting_in_a_default_keeps_its_entries(servers, setting, value):
+    script = f"""-- setup
+    ALTER DATABASE :database SET {setting} = '{value}'; SET {setting} = '{value}';
+    CREATE FUNCTION tag(int, text = '{setting}') RETURNS text IMMUTABLE
+        RETURN $1 || current_setting($2);
+    CREATE TABLE note AS SELECT 1 AS id; CREATE INDEX ON note (tag(id))"""
+    pair = DatabasePair(servers, parse_case(script))
+    pair.assert_move_succeeds("dump")
+    with open_connection(servers.get_conninfo(TARGET, pair.tenant)) as connection:
+        connection.execute("SET enable_seqscan = off")
+        connection.execute(f"SET {setting} = '{value}'")
+        assert connection.execute(f"SELECT FROM note WHERE tag(id) = '1{value}'").rowcount == 1
+
+
+@pytest.mark.parametrize("setting", ["temp_tablespaces", "default_tablespace"])
+def test_database_whose_setting_names_an_absent_tablespace_moves(servers, setting):
+    script = f"""-- setup
+    ALTER DATABASE :database SET {setting} = absent;
+    CREATE FUNCTION get_setting() RETURNS text RETURN current_setting('{setting}');
+    CREATE FUNCTION tag(int) RETURNS int IMMUTABLE RETURN $1 + 1;
+    CREATE TABLE note AS SELECT 1 AS id; CREATE INDEX ON note (tag(id))"""
+    DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")
+
+
 def test_function_that_needs_grants_moves_under_row_security(servers):
     script = f"{PRIVATE_FUNCTION} ALTER TABLE person ENABLE ROW LEVEL SECURITY"
     DatabasePair(servers, parse_case(f"-- superuser setup\n{script}")).assert_move_succeeds("dump")

@@ -49,3 +49,11 @@ def test_view_with_cycle_marks_moves(servers, versions, marks):
     pair = DatabasePair(servers, parse_case(CYCLE_CASE.format(marks)))
     pair.assert_move_succeeds("dump")
     pair.assert_equal_on_source_version(versions)
+
+
+def test_view_with_a_search_clause_and_cycle_marks_moves(servers, versions):
+    search = "SEARCH DEPTH FIRST BY id SET position CYCLE id"
+    script = CYCLE_CASE.format("TO 'Y' DEFAULT 'N'").replace("CYCLE id", search)
+    pair = DatabasePair(servers, parse_case(script))
+    pair.assert_move_succeeds("dump")
+    pair.assert_equal_on_source_version(versions)

@@ -7,7 +7,7 @@ from tenantshift.postgres.schema.script import IDENTIFIER, OPAQUE_TOKEN
 _VALUE = rb"""((?:'[^']*'|"[^"]*"|[^'"\n])+?)"""
 _CLAUSE = re.compile(
     OPAQUE_TOKEN
-    + rb"|(\) CYCLE %s(?:, %s)* SET %s)" % ((IDENTIFIER,) * 3)
+    + rb"|( CYCLE %s(?:, %s)* SET %s)" % ((IDENTIFIER,) * 3)
     + rb" TO %s DEFAULT %s USING " % (_VALUE, _VALUE),
     re.DOTALL,
 )
@@ -28,4 +28,4 @@ def _correct_clause(match: re.Match[bytes]) -> bytes:
 
 
 def correct_cycle_marks(script: bytes) -> bytes:
-    return _CLAUSE.sub(_correct_clause, script) if b") CYCLE " in script else script
+    return _CLAUSE.sub(_correct_clause, script) if b" CYCLE " in script else script

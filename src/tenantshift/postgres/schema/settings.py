@@ -50,9 +50,10 @@ _APPLIED_SETTINGS = {name.lower() for name in (*RESULT_SETTINGS, "maintenance_wo
 _IS_NAMED_QUERY = """
 SELECT FROM (SELECT %s::text, %s::text) patterns(word, bytes), pg_settings
 WHERE lower(name) = word AND source NOT IN ('client', 'session')
-    AND name !~ 'transaction_|^temp_buffers$' AND (
+    AND name !~ 'transaction_|tablespace|^temp_buffers$' AND (
     EXISTS (SELECT FROM pg_index WHERE concat(indexprs, indpred) ~ bytes) OR EXISTS (
-        SELECT FROM pg_proc WHERE oid >= 16384 AND (prosrc ~* word OR prosqlbody::text ~ bytes)))
+        SELECT FROM pg_proc WHERE oid >= 16384
+            AND (prosrc ~* word OR concat(prosqlbody, proargdefaults) ~ bytes)))
 """
 _USER_SCHEMA = re.compile(r'(^|,)\s*(?:"\$user"|\$user)\s*(?=,|$)')
 
