@@ -116,7 +116,8 @@ class ServerService:
             check = self._start_after_check(primary, self._request_verdict)
             self._ledger_check = asyncio.create_task(check)
         else:
-            self._held_copies.set_copies([])
+            if self._request_verdict:  # Otherwise the driver reports its own held copies.
+                self._held_copies.set_copies([])
             self._start_handlers(primary)
 
     async def _start_after_check(self, primary: Primary, request_verdict: RequestVerdict) -> None:
