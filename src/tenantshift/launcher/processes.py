@@ -30,6 +30,7 @@ def find_processes(state: StateDirectory) -> dict[str, psutil.Process]:
     it, and a PID can be reused.
     """
     cluster_flag = f"--credentials-file={state.credentials_file}"
+    psutil.process_iter.cache_clear()  # A cached process may have lost its PID to another.
     matches = {
         process.pid: process
         for process in psutil.process_iter(["cmdline", "ppid"])

@@ -53,6 +53,7 @@ def register_supervisor(state: StateDirectory) -> None:
 
 
 def _find_supervisors(state: StateDirectory) -> list[psutil.Process]:
+    psutil.process_iter.cache_clear()  # A cached process may have lost its PID to another.
     supervisors = []
     for process in psutil.process_iter(["cmdline"]):
         argv = process.info["cmdline"] or []

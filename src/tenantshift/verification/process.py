@@ -45,6 +45,7 @@ class ClusterProcess:
 
     def find_process(self) -> psutil.Process | None:
         if self._process is None or not is_process_alive(self._process):
+            psutil.process_iter.cache_clear()  # A cached process may have lost its PID to another.
             matches = {
                 process.pid: process
                 for process in psutil.process_iter(["cmdline", "ppid"])
