@@ -126,6 +126,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [ci-4: A move that a type change rolled back did not name that cause](ci-4-unnamed-type-change.md)
 - [ci-5: An instance that waited for a rewind blocked every promotion](ci-5-rewind-blocks-promotion.md)
 - [ci-6: A crashed postmaster's PID kept its instance from starting](ci-6-stale-pid-file.md)
+- [ci-7: `status` omitted PostgreSQL's held copies](ci-7-held-copies-not-reported.md)
+- [ci-8: An agent survived a test's kill](ci-8-reused-pid.md)
+- [ci-9: A former primary's error blocked a refill](ci-9-stale-usage-problem.md)
 - [clients-1: A cutover terminates library blocks](clients-1-terminated-blocks.md)
 - [clients-2: A session cutover pauses for 31 s and ends a transaction](clients-2-session-cutover.md)
 - [clients-3: A stale route writes to a released database](clients-3-released-database.md)

@@ -151,7 +151,11 @@ class Agent:
             usage=self._service.build_report(),
             problem=self._problem,
             resources=self._get_resources(),
-            problems=self._service.list_problems(),
+            problems=tuple(
+                problem
+                for problem in self._service.list_problems()
+                if self._primary or problem.kind != "usage_unknown"  # Only a primary recounts.
+            ),
             can_stream=self._primary is None or self._primary.driver.can_stream,
         )
 
