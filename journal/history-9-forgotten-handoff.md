@@ -11,10 +11,16 @@ was paused, it denied a row of the target, and acknowledged a write that was lat
 or is declared lost. A PostgreSQL server that is known to lack commits waits as a whole, because direct clients bypass the agent.
 A promoted standby does not, because it has the freeze. Aborting the move instead would have failed moves at each restart.
 
-**Cost and remainder.** A moving tenant of a restarted single member is unavailable while its target is. A target that answers
-as prepared can still be activated by a token that is in transit; the repair then fences the source's copy.
+**Second fix.** A target that answered as prepared could still be activated by a token in transit. Such a copy is now held too,
+until the source repeats the handoff. After 2 s without one, the verdict cancels the move. Once the source reports its abort, the
+verdict revokes the import, and releases the copy. The workflow also revokes the import before it records such a source's abort.
 
-**Test.** tests/faults/test_forgotten_handoff.py, and `test_restored_source_waits_for_the_target_of_its_open_move` in
+**Rejected.** Revoking at the first verdict is unsafe: a delayed duplicate of the request could delete an import whose handoff is committing.
+
+**Cost.** A moving tenant of a restarted single member is unavailable while its target is. If the target is prepared and the move
+is paused or partitioned, the tenant waits about 2.5 s longer, and the move rolls back. One more field in an RPC.
+
+**Test.** tests/unit/orchestrator/test_delayed_tokens.py, tests/faults/test_forgotten_handoff.py, and `test_restored_source_waits_for_the_target_of_its_open_move` in
 tests/postgres/test_old_disks.py.
 
 On PostgreSQL, the first version also kept a promoted standby from serving if it had restarted before its promotion.

@@ -53,9 +53,9 @@ async def request_repeated_verdict(
     request = _build_request(driver, server, incarnation, None)
     active = [copy for copy in copies if driver.ledger.state.get_role(copy) is CopyRole.ACTIVE]
     exports = [move for move in request.exports if move.source_copy in active]
-    return await request_verdict(
-        replace(request, active_copies=active, exports=exports, is_repeated=True)
-    )
+    floors = {c.tenant: driver.ledger.state.epoch_floors.get(c.tenant, 0) for c in active}
+    request = replace(request, active_copies=active, exports=exports, epoch_floors=floors)
+    return await request_verdict(replace(request, is_repeated=True))
 
 
 def list_unconfirmed_copies(verdict: LedgerVerdict) -> list[CopyId]:

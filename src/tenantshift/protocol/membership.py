@@ -1,6 +1,6 @@
 """Requests between the members of a server and the orchestrators of its region."""
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.network import Request
@@ -195,7 +195,7 @@ class LedgerVerdict(AssignmentReply, frozen=True, kw_only=True):
     aborted: list[MoveParameters]  # must never hand off
     quarantine_reason: str | None
     revision: int  # of the server's record
-    undecided: list[CopyId] = []  # may have been handed off to a target that does not answer
+    undecided: list[CopyId] = []  # Their targets do not answer, or would accept a token.
     may_lack_moves: bool = False  # The catalog is old or incomplete, so it excludes no handoff.
 
 
@@ -209,7 +209,9 @@ class CheckLedger(Request[LedgerVerdict], frozen=True, kw_only=True):
     active_copies: list[CopyId]
     exports: list[MoveParameters]
     fenced_copy: CopyId | None  # fenced after an earlier verdict, which proves that the disk is old
-    is_repeated: bool = False  # It only asks about undecided copies, and changes no record.
+    is_repeated: bool = False  # It only asks about undecided copies, and starts no repair.
+    epoch_floors: dict[str, int] = field(default_factory=dict)
+    """By tenant of an active copy. No move up to that epoch can hand off any more."""
 
 
 class ProposeInSync(Request[AssignmentReply], frozen=True, kw_only=True):

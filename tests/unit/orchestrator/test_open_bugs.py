@@ -5,10 +5,8 @@ import asyncio
 import pytest
 
 from tenantshift.protocol import admin
-from tenantshift.protocol.commands import ActivateImport
 from tenantshift.protocol.errors import TenantshiftError
 from tests.simulation.disk import VirtualDisk
-from tests.simulation.scenario import ignore_product_errors
 from tests.unit.orchestrator.region import simulate
 from tests.unit.orchestrator.test_old_disks import get_roles, replace_disk
 from tests.unit.orchestrator.test_recovery import declare_lost
@@ -23,33 +21,6 @@ async def count_acknowledged_writes(region, attempt_count=30):
             continue
         write_count += 1
     return write_count
-
-
-@pytest.mark.xfail(reason="history-9", strict=True, raises=AssertionError)
-@simulate
-async def test_delayed_token_of_a_forgotten_handoff_activates_no_second_copy(region):
-    (source,), snapshots = region.get_nodes("db-0"), []
-
-    def isolate_source(_):
-        snapshots.append(source.snapshot_disk())
-        region.kill("orchestrator")
-        region.fleet.network.blocked_links = {("db-0-0", "db-1-0")}
-
-    reached = region.arm_failpoint("server.before_handoff_committed", isolate_source)
-    move = await region.start_move()
-    await reached
-    await asyncio.sleep(3)
-    token = source.member.incarnation.engine.store.ledger.state.compute_handoff_token("t0")
-    replace_disk(region, "db-0", snapshots[0])
-    region.start("orchestrator")
-    await asyncio.sleep(10)
-
-    activation = ActivateImport(move.target_copy, token, server="db-1", incarnation=1)
-    await ignore_product_errors(region.call("core.commands.send", activation))
-
-    assert [*get_roles(region, "db-0").values(), *get_roles(region, "db-1").values()].count(
-        "active"
-    ) == 1
 
 
 @pytest.mark.xfail(reason="history-16", strict=True, raises=AssertionError)

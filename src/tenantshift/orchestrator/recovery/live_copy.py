@@ -1,11 +1,11 @@
 """Asks servers about single copies. `confirm_live_copy` is the rule for deleting an old copy."""
 
 from tenantshift.catalog.keys import PLACEMENTS
-from tenantshift.catalog.records import Placement
+from tenantshift.catalog.records import MoveRecord, Placement
 from tenantshift.handoff.records import ACTIVATED_ROLES
 from tenantshift.orchestrator.command_sender import REPLY_TIMEOUT_SECONDS, get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.protocol.commands import ConfirmCopy, CopyStatus, FenceCopy
+from tenantshift.protocol.commands import ConfirmCopy, CopyStatus, FenceCopy, RevokeImport
 from tenantshift.protocol.types import CopyId, Footprint, MoveParameters, ServerEndpoint, Strategy
 
 
@@ -21,6 +21,14 @@ async def fetch_copy_status(
 ) -> CopyStatus:
     recipient = get_recipient(core.fleet.get_server(server))
     return await core.commands.send(ConfirmCopy(copy, False, **recipient), timeout_seconds)
+
+
+async def revoke_import(
+    core: OrchestratorCore, move: MoveRecord, timeout_seconds: float = REPLY_TIMEOUT_SECONDS
+) -> CopyStatus:
+    """Invalidate any token of `move`, unless it was used. The source must have aborted `move`."""
+    recipient = get_recipient(core.fleet.get_server(move.target))
+    return await core.commands.send(RevokeImport(move.target_copy, **recipient), timeout_seconds)
 
 
 async def confirm_live_copy(core: OrchestratorCore, tenant: str, placement: Placement) -> bool:

@@ -16,14 +16,21 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.records import ACTIVATED_ROLES
 from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.moves import advance_move
+from tenantshift.orchestrator.moves import advance_move, cancel_move
 from tenantshift.orchestrator.recovery.detection import is_catalog_replaced
-from tenantshift.orchestrator.recovery.live_copy import build_fence_spec, fetch_copy_status
+from tenantshift.orchestrator.recovery.live_copy import (
+    build_fence_spec,
+    fetch_copy_status,
+    revoke_import,
+)
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import StaleIncarnationError, TenantshiftError
 from tenantshift.protocol.membership import CheckLedger, LedgerVerdict
-from tenantshift.protocol.types import CopyId, MoveParameters, MovePhase
+from tenantshift.protocol.types import CopyId, CopyRole, MoveParameters, MovePhase
 
 TARGET_TIMEOUT_SECONDS = 0.5
+CUTOVER_TIMEOUT_SECONDS = 2.0
+"""A restarted source holds a prepared move's tenant this long for a handoff. Then it is aborted."""
 
 
 async def build_verdict(core: OrchestratorCore, request: CheckLedger) -> LedgerVerdict:
@@ -93,7 +100,7 @@ async def _list_superseded_copies(
     """Also return the copies whose handoff is unknown."""
     name, active = request.server, set(request.active_copies)
     moves = [m for m in core.fleet.open_moves.values() if m.source_copy in active]
-    outcomes = await gather_all(_is_handed_off(core, move) for move in moves)
+    outcomes = await gather_all(_is_handed_off(core, move, request) for move in moves)
     successors: dict[str, tuple[str | None, int]] = {
         move.tenant: (move.target, move.epoch)
         for move, is_handed_off in zip(moves, outcomes, strict=True)
@@ -123,16 +130,41 @@ async def _list_superseded_copies(
     return superseded, undecided
 
 
-async def _is_handed_off(core: OrchestratorCore, move: MoveRecord) -> bool | None:
-    """Return None if that depends on a target that does not answer."""
+async def _is_handed_off(
+    core: OrchestratorCore, move: MoveRecord, request: CheckLedger
+) -> bool | None:
+    """Return None if the target does not answer, or a token in transit could activate it."""
     if move.phase in (MovePhase.HANDED_OFF, MovePhase.PUBLISHED):
         return True
+    # A delayed `request` must not revoke an import that its source can still hand off.
+    floor = request.epoch_floors.get(move.tenant, 0)
+    is_aborted = move.phase is MovePhase.ABORTED or floor >= move.epoch
     try:
         status = await fetch_copy_status(
             core, move.target, move.target_copy, TARGET_TIMEOUT_SECONDS
         )
+        if status.role is CopyRole.PREPARED and is_aborted:
+            status = await revoke_import(core, move, TARGET_TIMEOUT_SECONDS)
     except TenantshiftError:
         await advance_move(core, move, "suspect_source", MoveTransitions.suspect_source)
         is_decided = move.phase is MovePhase.ABORTED or core.fleet.is_lost(move.target)
         return False if is_decided else None
-    return status.role in ACTIVATED_ROLES
+    if status.role is not CopyRole.PREPARED or _is_revoked_by_agent(core, move, request):
+        return status.role in ACTIVATED_ROLES
+    await _limit_hold(core, move)
+    return None
+
+
+def _is_revoked_by_agent(core: OrchestratorCore, move: MoveRecord, request: CheckLedger) -> bool:
+    """A PostgreSQL agent revokes the import of each export that its disk had at the start."""
+    has_agents = DRIVERS[core.fleet.get_server(move.source).driver].agent_count is not None
+    is_exported = any(spec.move_id == move.id for spec in request.exports)
+    return has_agents and is_exported and not move.is_source_suspect
+
+
+async def _limit_hold(core: OrchestratorCore, move: MoveRecord) -> None:
+    """Cancel `move` if it does not advance, as when it is paused or its servers are partitioned."""
+    if not move.is_source_suspect:
+        await advance_move(core, move, "suspect_source", MoveTransitions.suspect_source)
+    elif abs(core.environment.get_wall_time() - move.events[-1].time) > CUTOVER_TIMEOUT_SECONDS:
+        await cancel_move(core, move, "the source restarted during the cutover")

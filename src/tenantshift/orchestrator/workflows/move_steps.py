@@ -14,7 +14,7 @@ from tenantshift.orchestrator.command_sender import (
 )
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.moves import advance_move
-from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status, fetch_placement
+from tenantshift.orchestrator.recovery.live_copy import fetch_placement, revoke_import
 from tenantshift.orchestrator.recovery.tenant_repair import repair_active_copy
 from tenantshift.protocol.commands import (
     AbortExport,
@@ -192,8 +192,7 @@ class MoveSteps:
         is_open = move.phase is MovePhase.COPYING and not fleet.is_lost(move.target)
         if not (is_open and move.is_source_suspect):
             return False
-        status = await fetch_copy_status(self._core, move.target, move.target_copy)
-        return status.role is CopyRole.ACTIVE
+        return (await revoke_import(self._core, move)).role is CopyRole.ACTIVE
 
     async def _advance(self, step_name: str, apply: Callable[[MoveTransitions], None]) -> None:
         await advance_move(self._core, self._move, step_name, apply)
