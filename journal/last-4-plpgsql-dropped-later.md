@@ -2,8 +2,11 @@
 
 **Found by** a model that tested finished fixes.
 
-**Cause.** The agents' `DO` blocks need the language, and only the creation of the ledger installs it.
+**Cause.** The agents' `DO` blocks need the language, and only the creation of the ledger installed it.
 
-**Open.** No fix was tried. Each takeover could install it too.
+**Fix.** An agent installs it, for superusers only, at its takeover and before each export, import and creation. It also checks once
+a second, because an activation or a deletion that is already running repeats until it succeeds.
 
-**Test.** An expected failure in tests/postgres/test_maintenance_database.py.
+**Cost.** One query each second, and one for each of those operations.
+
+**Test.** tests/postgres/test_maintenance_database.py.

@@ -1,7 +1,5 @@
 """The database of a server's connection string holds the ledger."""
 
-import pytest
-
 from tests.postgres.external_server import add_external_server, run_external_server
 from tests.postgres.support import connect_to_server, create_postgres_cluster, fetch_value
 
@@ -24,8 +22,6 @@ def test_servers_whose_maintenance_database_lacks_plpgsql_move_a_tenant(create_c
             assert not fetch_value(connection, query)
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(reason="last-4", raises=AssertionError)
 def test_tenant_moves_after_plpgsql_was_dropped_from_the_maintenance_database(create_cluster):
     cluster = create_postgres_cluster(create_cluster, app_server_count=0)
     (tenant,) = cluster.create_tenants("db-0", file_count=2)

@@ -50,12 +50,15 @@ class LedgerCommitter:
         store: LedgerStore,
         freezes: AsynchronousFreezes,
         update_volatile_state: Callable[[Record], Awaitable[None]],
+        revert_preparation: Callable[[], Awaitable[None]],
     ) -> None:
+        """`revert_preparation` reverts what `BuildEffects` has committed for a refused record."""
         self._server = server
         self._store = store
         self._freezes = freezes
         self._ledger = store.ledger
         self._update_volatile_state = update_volatile_state
+        self._revert_preparation = revert_preparation
         self._covered_transaction_count = 0
         self.lock = asyncio.Lock()
         server.is_restart_expected = lambda: self._ledger.state.is_ready_for_hook()
@@ -103,10 +106,12 @@ class LedgerCommitter:
                 raise SqlBusyError(str(error)) from None
             is_preemptive = isinstance(record, _PREEMPTIVE_RECORDS)
             standby_count = await self._store.append_record(record, effects, is_preemptive)
-        except (SessionLostError, SqlError):
-            if not self._ledger.state.is_ready_for_hook():
-                raise
-            return
+        except (SessionLostError, SqlError) as error:
+            if self._ledger.state.is_ready_for_hook():
+                return
+            if isinstance(error, SqlError):  # After any other error, the record may be stored.
+                await self._revert_preparation()
+            raise
         if type(record) is HandoffCommitted:  # Applying it releases the target's token.
             try:
                 await self._freezes.wait_for_handoff(record.move, standby_count)

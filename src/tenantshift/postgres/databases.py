@@ -113,6 +113,11 @@ def _build_deletion(copy: CopyId) -> str:
     return f"DELETE FROM tenantshift.databases WHERE {_format_key_condition(copy)}"
 
 
+def build_name_update(copy: CopyId, name: str) -> str:
+    condition = _format_key_condition(copy)
+    return f"UPDATE tenantshift.databases SET name = {quote_literal(name)} WHERE {condition}"
+
+
 def build_oid_update(copy: CopyId) -> str:
     """Return a statement that records which database has the name of `copy` now, or 0."""
     return (

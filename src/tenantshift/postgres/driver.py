@@ -28,8 +28,10 @@ from tenantshift.postgres.databases import (
     format_retired_name,
 )
 from tenantshift.postgres.fence import Fence
+from tenantshift.postgres.handoff_rename import HandoffRename
 from tenantshift.postgres.ledger_store import LedgerStore
 from tenantshift.postgres.lifecycle import DatabaseLifecycle, build_rename_effects
+from tenantshift.postgres.plpgsql import install_plpgsql
 from tenantshift.postgres.property_guard import build_property_check, read_property_digest
 from tenantshift.postgres.session import BLOCKED_SQLSTATE, SessionLostError, SqlBusyError, SqlError
 from tenantshift.postgres.standbys import StandbyMonitor
@@ -132,11 +134,16 @@ class PostgresDriver:
         self._waiting_exports: set[CopyId] = set()  # whose latest check before a cutover failed
         self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
         self._rename: Rename | None = None  # commits with the committer's current record
-        self.committer = LedgerCommitter(server, store, self._freezes, self._update_volatile_state)
+        self._handoff_rename = handoff_rename = HandoffRename(server)
+        self.committer = LedgerCommitter(
+            server, store, self._freezes, self._update_volatile_state, handoff_rename.revert_pending
+        )
         self.can_stream = False
 
     async def start(self) -> None:
         """Load what serving needs."""
+        await install_plpgsql(self.server)
+        await self._handoff_rename.revert_interrupted(self.ledger.state)
         await self.names.load()
         await self._freezes.start()
         await self.unknown_handoffs.start()
@@ -261,30 +268,39 @@ class PostgresDriver:
     async def _build_cutover_effects(self, record: records.Record) -> list[str]:
         if isinstance(record, records.HandoffCommitted):
             copy = record.move.source_copy
-            effects = self._build_handoff_effects(record, format_retired_name(copy))
-        else:
-            assert isinstance(record, records.ImportActivated)
-            copy = record.copy
-            if self.names.has_original_name(copy):
-                return await self._build_effects(record)
-            await self._close_import(copy)
-            self._rename = self.names.plan_rename(copy, self.names.get_original_name(copy))
-            effects = [
-                f"SET LOCAL lock_timeout = {ACTIVATION_LOCK_TIMEOUT_MS}",
-                *build_rename_effects(self._rename, is_allowed=True, is_exclusive=True),
-            ]
-        fence = Fence(self.server, self.names.get_name(copy))
-        return [fence.build_termination(TERMINATION_TIMEOUT_SECONDS), *effects]
+            termination = self._build_termination(copy)
+            return await self._prepare_handoff(record, format_retired_name(copy), termination)
+        assert isinstance(record, records.ImportActivated)
+        copy = record.copy
+        if self.names.has_original_name(copy):
+            return await self._build_effects(record)
+        await self._close_import(copy)
+        self._rename = self.names.plan_rename(copy, self.names.get_original_name(copy))
+        return [
+            self._build_termination(copy),
+            f"SET LOCAL lock_timeout = {ACTIVATION_LOCK_TIMEOUT_MS}",
+            *build_rename_effects(self._rename, is_allowed=True, is_exclusive=True),
+        ]
 
-    def _build_handoff_effects(self, record: records.HandoffCommitted, name: str) -> list[str]:
+    def _build_termination(self, copy: CopyId) -> str:
+        fence = Fence(self.server, self.names.get_name(copy))
+        return fence.build_termination(TERMINATION_TIMEOUT_SECONDS)
+
+    async def _prepare_handoff(
+        self, record: records.HandoffCommitted, name: str, *preamble: str
+    ) -> list[str]:
+        """Return the statements that commit with `record`. `name` is that of the retired copy."""
         self._rename = self.names.plan_rename(record.move.source_copy, name)
         if isinstance(record, records.CopyFenced):
             return build_rename_effects(self._rename, is_allowed=False)
         access = self._access_exports.get(record.move.target_copy)
+        lock_timeout = f"SET LOCAL lock_timeout = '{HANDOFF_LOCK_TIMEOUT_SECONDS}s'"
+        check = build_property_check(name, self._property_digests.get(record.move.target_copy, ""))
+        await self._handoff_rename.commit_rename(self._rename, [*preamble, lock_timeout], check)
         return [
-            f"SET LOCAL lock_timeout = '{HANDOFF_LOCK_TIMEOUT_SECONDS}s'",
-            *build_rename_effects(self._rename, is_allowed=False, is_exclusive=True),
-            build_property_check(name, self._property_digests.get(record.move.target_copy, "")),
+            lock_timeout,
+            check,
+            *self._rename.build_entry_statements(),
             *(access.build_password_check() if access else []),
         ]
 
@@ -293,7 +309,7 @@ class PostgresDriver:
         match record:
             case records.HandoffCommitted(move=MoveParameters(source_copy=copy)):
                 retired_name = await self.names.choose_retired_name(copy)
-                return self._build_handoff_effects(record, retired_name)
+                return await self._prepare_handoff(record, retired_name)
             case records.ImportActivated(copy=copy) | records.CreationFinished(copy=copy):
                 await self._close_import(copy)
                 self._rename = await self.lifecycle.plan_activation(copy)
@@ -311,9 +327,11 @@ class PostgresDriver:
             ):
                 # Otherwise a rollback would drop a database that is not this copy.
                 await self.names.check_name_unused(format_database_name(copy))
+                await install_plpgsql(self.server)
         return build_rename_effects(self._rename, is_allowed=True) if self._rename else []
 
     async def _update_volatile_state(self, record: records.Record) -> None:
+        self._handoff_rename.pending = None
         if rename := self._rename:
             self.lifecycle.apply_rename(rename)
             self.usage.reserved_databases.discard(rename.entry.name)
@@ -396,6 +414,7 @@ class PostgresDriver:
         )
         database = self.names.get_name(move.source_copy)
         if move.target_copy not in self._exports:
+            await install_plpgsql(self.server)
             await read_property_digest(self.server, database)  # It refuses before the copy.
             await access.send_changes()
             footprint = await self.usage.measure_database(database)

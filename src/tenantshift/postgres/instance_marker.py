@@ -7,6 +7,7 @@ import contextlib
 
 from tenantshift.postgres.hosts import PrimaryHost
 from tenantshift.postgres.ledger_store import read_identity
+from tenantshift.postgres.plpgsql import plan_plpgsql_installation
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
@@ -30,9 +31,6 @@ BEGIN
     END IF;
 END
 """
-_HAS_PLPGSQL_QUERY = "SELECT count(*) FROM pg_language WHERE lanname = 'plpgsql'"
-# The agents' DO blocks need the language. Only superusers get it where it had been dropped.
-_INSTALL_PLPGSQL = "CREATE EXTENSION plpgsql", "REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC"
 
 
 def _build_mark(database: str) -> str:
@@ -47,10 +45,9 @@ async def plan_instance_claim(host: PrimaryHost) -> list[str]:
     """
     marks = await host.session.fetch_value(_OTHER_MARKS_QUERY)
     await refuse_other_ledgers(host)
-    has_plpgsql = await host.session.fetch_value(_HAS_PLPGSQL_QUERY)
     return [
         "LOCK pg_db_role_setting IN SHARE UPDATE EXCLUSIVE MODE",
-        *(() if has_plpgsql else _INSTALL_PLPGSQL),
+        *await plan_plpgsql_installation(host.session),
         f"DO {quote_literal(_MARK_CHECK.format(quote_literal(marks)))}",
         _build_mark(host.session.info.dbname),
     ]

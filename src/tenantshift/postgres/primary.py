@@ -12,6 +12,7 @@ from tenantshift.postgres.cancellation import CancellationConfirmer
 from tenantshift.postgres.directory import Directory
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.hosts import PrimaryHost
+from tenantshift.postgres.plpgsql import install_plpgsql
 from tenantshift.postgres.preflight import Preflight
 from tenantshift.postgres.promotion_delay import PromotionDelayMonitor
 from tenantshift.postgres.resources import ResourceMonitor
@@ -67,6 +68,7 @@ class AgentPrimary:
         driver = self.driver
         actions: dict[str, Action] = {
             "maintaining roles": _add_delay(driver.lifecycle.roles.run_maintenance),
+            "installing plpgsql": _add_delay(partial(install_plpgsql, driver.server)),
             "measuring databases": _add_delay(driver.refresh_usage),
             "dropping idle templates": _add_delay(driver.templates.drop_idle_templates),
             "skipping former OIDs": _add_delay(FormerOidMonitor(driver.server).advance_counter),

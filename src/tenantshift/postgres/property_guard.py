@@ -20,10 +20,15 @@ SELECT ROW(
 FROM pg_database d WHERE datname = {{}}
 """
 _GRANTS_QUERY = "SELECT concat(datacl) FROM pg_database WHERE datname = %s"
+# The rename fails, but first waits for the statements that have locked the database.
 # An uncommitted ALTER DATABASE ... SET keeps no lock on the database, but its row conflicts.
 _CHECK = """
 DECLARE is_changed bool := false;
 BEGIN
+    BEGIN
+        ALTER DATABASE {identifier} RENAME TO {identifier};
+    EXCEPTION WHEN duplicate_database THEN NULL;
+    END;
     BEGIN
         ALTER DATABASE {identifier} SET tenantshift.handoff = on;
         ALTER DATABASE {identifier} RESET tenantshift.handoff;
@@ -45,7 +50,7 @@ async def read_property_digest(server: PostgresServer, database: str) -> str:
 
 
 def build_property_check(database: str, digest: str) -> str:
-    """Return a statement for a transaction that has renamed, and so locked, `database`."""
+    """Return a statement that waits for the changes in progress, and fails after any change."""
     query = _PROPERTIES_QUERY.format(quote_literal(database))
     check = _CHECK.format(identifier=quote_identifier(database), query=query, digest=digest)
     return f"DO {quote_literal(check)}"
