@@ -6,4 +6,4 @@
 
 **Fix.** Each search clears that cache, also in the launcher, and so reads every process's start time again.
 
-**Test.** None forces the reuse.
+**Test.** tests/unit/launcher/test_reused_pids.py caches a process with another start time, as a reused PID has.

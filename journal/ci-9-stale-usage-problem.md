@@ -3,8 +3,10 @@
 **Found by** a full test run. A model traced it in the logs. A rebuild stayed blocked for ten minutes.
 
 **Cause.** An agent counted files after the hook had erased its server. The other agent served the next incarnation, and the first kept reporting
-`usage_unknown`, which blocks imports.
+`usage_unknown`, which blocks imports. Problems were cleared only at the end of a generation that had served, so any interrupted takeover could leave one.
 
-**Fix.** Only a serving agent reports it, at no cost.
+**First attempt.** Only a serving agent reported `usage_unknown`. A standby that was absent during an interrupted takeover still blocked imports without end.
 
-**Test.** `test_erasing_hook_finds_the_moved_databases_fenced` showed it once. None forces the race.
+**Fix.** An agent clears all of its problems whenever it finds that the other leads, at no cost.
+
+**Test.** tests/postgres/test_agent_problems.py.

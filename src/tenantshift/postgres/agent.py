@@ -151,11 +151,7 @@ class Agent:
             usage=self._service.build_report(),
             problem=self._problem,
             resources=self._get_resources(),
-            problems=tuple(
-                problem
-                for problem in self._service.list_problems()
-                if self._primary or problem.kind != "usage_unknown"  # Only a primary recounts.
-            ),
+            problems=self._service.list_problems(),
             can_stream=self._primary is None or self._primary.driver.can_stream,
         )
 
@@ -272,6 +268,8 @@ class Agent:
             finally:
                 self._is_leading = False
                 self._step_down()
+        # An interrupted takeover leaves problems that only the primary would update.
+        self._service.problems.clear_problems()
 
     async def _probe_peers(self, assignment: ServerAssignment) -> bool:
         """Return whether another agent leads."""
