@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tenantshift.protocol.postgres import LSN_SEQUENCE
 from tenantshift.verification.polling import wait_until
 from tenantshift.verification.write_load import (
     WriteLoad,
@@ -192,3 +193,60 @@ def test_missing_sequence_is_not_a_missing_row(cluster):
         connection.execute('DROP SEQUENCE "tenantshift.lsn"')
 
     assert (api.delete_row(*row).status, api.get_row(*row).status) == (409, 200)
+
+
+def send_during_transaction(cluster, tenant, statement, send_request):
+    """Return the response to a request that waits for the transaction of `statement`."""
+    with connect_to_server(cluster, "db-0", tenant) as connection, ThreadPoolExecutor() as pool:
+        with connection.transaction():
+            connection.execute(statement)
+            response = pool.submit(send_request)
+            query = """
+                SELECT count(*) FROM pg_locks
+                WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))
+            """
+            wait_until(lambda: fetch_value(connection, query), "the request waits")
+        return response.result()
+
+
+@pytest.mark.parametrize(
+    ("statement", "header", "expected_status"),
+    [
+        ("INSERT INTO notes VALUES ('absent', 'sql', {lsn})", "If-None-Match", 412),
+        ("UPDATE notes SET value = 'sql', lsn = {lsn}", "If-Match", 412),
+        ("DELETE FROM notes", "If-Match", 412),
+        ("UPDATE notes SET value = value", "If-Match", 204),
+    ],
+)
+def test_precondition_is_checked_against_a_concurrent_sql_change(
+    cluster, statement, header, expected_status
+):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    api = cluster.get_data_api()
+    etag = api.put_row(tenant, "notes", "present", b"old").headers["etag"]
+    key, condition = ("present", etag) if header == "If-Match" else ("absent", "*")
+
+    response = send_during_transaction(
+        cluster,
+        tenant,
+        statement.format(lsn=f"nextval('{LSN_SEQUENCE}')"),
+        lambda: api.put_row(tenant, "notes", key, b"http", {header: condition}),
+    )
+
+    assert response.status == expected_status
+    assert (api.get_row(tenant, "notes", key).body == b"http") == (expected_status == 204)
+
+
+@pytest.mark.parametrize("isolation", ["repeatable read", "serializable"])
+def test_read_that_waits_for_a_table_rewrite_finds_its_row(cluster, isolation):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    with connect_to_server(cluster, "db-0") as connection:
+        setting = f"default_transaction_isolation = '{isolation}'"
+        connection.execute(f'ALTER DATABASE "{tenant}" SET {setting}')
+    api, row = cluster.get_data_api(), (tenant, "notes", "key")
+    assert api.put_row(*row, b"value").status == 204
+    statement = "ALTER TABLE notes ADD id uuid DEFAULT gen_random_uuid()"
+
+    response = send_during_transaction(cluster, tenant, statement, lambda: api.get_row(*row))
+
+    assert (response.status, response.body) == (200, b"value")

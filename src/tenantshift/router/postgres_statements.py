@@ -31,6 +31,8 @@ from tenantshift.runtime.libpq import (
 
 SESSION_OPTIONS = (
     "-c synchronous_commit=on -c client_min_messages=warning "
+    # A snapshot from before the wait for a table's rewrite would see no rows.
+    r"-c default_transaction_isolation=read\ committed "
     # These release the locks of an app server that is paused or partitioned before its COMMIT.
     "-c lock_timeout=1s -c idle_in_transaction_session_timeout=2s"
 )
@@ -46,15 +48,20 @@ _BEGIN_WRITE = (
     "pg_catalog.pg_advisory_xact_lock("
     "pg_catalog.hashtext({name}), pg_catalog.hashtext({key}::pg_catalog.text))",
 )
+_UPSERT = (
+    f"INSERT INTO {{table}} AS target (key, value, lsn) VALUES ({{key}}, {{value}}, {_NEXT_LSN}) "
+    "ON CONFLICT (key) DO UPDATE SET value = excluded.value, lsn = excluded.lsn"
+)
+# Only `target` is the replaced row. A subquery's snapshot lacks a concurrent change through SQL.
+_CONDITIONAL_PUT = (
+    *_BEGIN_WRITE,
+    f"{_UPSERT} WHERE "
+    "pg_catalog.set_config('tenantshift.row_lsn', target.lsn::pg_catalog.text, true) IS NOT NULL "
+    "RETURNING lsn, pg_catalog.current_setting('tenantshift.row_lsn', true)",
+)
 _STATEMENTS = {
     RowOperation.GET: (CONFIRM_PRIMARY, f"SELECT lsn, value FROM {{table}} WHERE {_HAS_KEY}"),
-    RowOperation.PUT: (
-        *_BEGIN_WRITE,
-        "INSERT INTO {table} AS target (key, value, lsn) "
-        f"VALUES ({{key}}, {{value}}, {_NEXT_LSN}) "
-        "ON CONFLICT (key) DO UPDATE SET value = excluded.value, lsn = excluded.lsn "
-        f"RETURNING lsn, (SELECT lsn FROM {{table}} WHERE {_HAS_KEY})",
-    ),
+    RowOperation.PUT: (*_BEGIN_WRITE, f"{_UPSERT} RETURNING lsn, NULL"),
     RowOperation.DELETE: (
         *_BEGIN_WRITE,
         f"DELETE FROM {{table}} WHERE {_HAS_KEY} RETURNING {_NEXT_LSN}, lsn",
@@ -162,7 +169,9 @@ async def _format_statements(connection: Connection, request: RowRequest) -> lis
         "key": rf"E'\\x{request.key.hex()}'::pg_catalog.bytea",
         "value": rf"E'\\x{request.value.hex()}'::pg_catalog.bytea",
     }
-    *preparation, access = (item.format_map(arguments) for item in _STATEMENTS[request.operation])
+    is_conditional_put = request.operation is RowOperation.PUT and request.precondition
+    templates = _CONDITIONAL_PUT if is_conditional_put else _STATEMENTS[request.operation]
+    *preparation, access = (item.format_map(arguments) for item in templates)
     statements = [*preparation, *await build_table_checks(connection, arguments["table"]), access]
     if request.operation is RowOperation.DELETE:
         statements.append(_REMAINING_ROW_QUERY.format_map(arguments))
@@ -192,7 +201,7 @@ async def _run_statements(connection: Connection, statements: list[str]) -> list
 
 def _parse_lsn(result: PGresult, column_index: int) -> int | None:
     text = result.get_value(0, column_index) if result.ntuples else None
-    return None if text is None else int(text)
+    return int(text) if text else None
 
 
 async def _roll_back_request(connection: Connection) -> None:
