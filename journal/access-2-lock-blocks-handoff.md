@@ -16,6 +16,7 @@
 
 - **Rejected.** A default `statement_timeout`: it would interrupt `DROP DATABASE`, and does not cover a commit's wait for standbys.
 - **Remainder.** A *prepared* transaction that has changed the database's row is not rolled back, because its coordinator may have committed. The step then waits, and names it.
-- **Rejected for the remainder, without an attempt.** No statement changes a locked row. If the freeze kept the row locked, a waiting `GRANT` would get it just before the handoff. A freeze by [login block](restore-2-prepared-grant-of-a-held-copy.md) would admit superusers.
+- **Why the wait has no fix once the transaction is prepared.** Opening the database updates that row, and only the coordinator [knows how the transaction must end](record-3-prepared-grant-blocks-deletion.md).
+- **Prevention, rejected without an attempt.** If the freeze kept the row locked, a waiting `GRANT` would get it just before the handoff. A freeze by [login block](restore-2-prepared-grant-of-a-held-copy.md) would admit superusers.
 - **Cost.** An operator's open `GRANT ... ON DATABASE` can lose its connection. One query every 0.25 s while a statement is slow.
 - **Test.** `tests/postgres/test_blocked_cutovers.py`, `tests/postgres/test_interference.py`.

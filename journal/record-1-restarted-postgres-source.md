@@ -19,4 +19,14 @@ removed. Asking only the catalog would miss the token.
 plane answers. A paused target delays the server's other tenants by up to 2.5 s. An agent that has kept running does not wait for
 the control plane, so without one it misses a move that it has not seen at all.
 
+**Why the outage has no fix.** Take the source's disk during a move, with no orchestrator reachable from then on.
+
+1. The source's host and the target crash at that moment, and the source restarts.
+2. The move continues, and the target acknowledges a write. Then both crash, and the source restarts from a snapshot of that moment.
+
+The source's disk, the catalog and every running process have the same state in both. Serving the tenant is right in the first, and loses
+a write in the second. A standby is no witness, because it can be restored with the primary. A catalog record before each handoff would
+tell them apart, but cutovers would then stop without the control plane, which the guarantees exclude. The outage would also remain for
+a crash between that record and the handoff.
+
 **Test.** `tests/postgres/test_unknown_handoffs.py`.

@@ -13,11 +13,16 @@ another catalog, and ends its sessions. Each login then fails, unless a superuse
 the transaction on a superseded copy. WAL senders load no such library, so they become read-only by default. An agent that can do
 neither still does not serve, but releases the hold once the target answers.
 
+**Incomplete at first.** The whole server still waited if the transaction had also changed the database's settings, or if a
+non-superuser could override the block (`REPLICATION`, or `SET` on the parameter). The agent now blocks each existing login role if
+the database's settings are locked. On a server that `up` starts, it adds a `reject` rule to `pg_hba.conf` for new roles and overrides,
+and serves the other tenants. The supervisor rewrites that file only when it also resets the admission file.
+
 **Rejected.** Ignoring the error leaves a second writer. A rollback of the transaction breaks its two-phase commit. A lock on the
-database ends with the agent. `pg_hba.conf` can be read-only or be rewritten, and its rule would also exclude the operator.
+database ends with the agent. On an adopted server, Patroni or a configuration tool can remove the rule, which would leave a second writer.
 
-**Cost and remainder.** The server serves 5 s later for each such tenant. It still waits for the target if the transaction has also
-changed the database's settings, or if it has an admission file and a non-superuser could override the block (`REPLICATION`, or `SET`
-on the parameter). If the copy is superseded, it then waits until the transaction is resolved.
+**Cost and remainder.** The server serves 5 to 10 s later for each such tenant. The rule also excludes superusers. An adopted server
+still waits for the target in those two cases, and any server does if the transaction has changed a role's settings in that database
+too. If the copy is superseded, it then waits until the transaction is resolved.
 
-**Test.** The tests with `two_phase_cluster` in `tests/postgres/test_unknown_handoffs.py`.
+**Test.** The tests with `two_phase_cluster` in `tests/postgres/test_unknown_handoffs.py`. One is an expected failure.

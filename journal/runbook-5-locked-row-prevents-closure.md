@@ -15,9 +15,13 @@ to resolve the transaction. A block now records that the earlier sessions were t
 
 **Rejected, without an attempt.** A subtransaction for each database would [overflow](pgcheck-3-overflowed-subtransactions.md).
 
-**Cost.** One more query for each closure, and one for each locked database.
+**Incomplete at first.** If the transaction has also changed a role's settings in that database, both catalogs are locked. The agent
+now puts a `reject` rule for that database first in `pg_hba.conf`, and removes it when it admits clients. The rule is found in the
+file itself, because that can outlast the disk with the closure's table.
 
-**Remainder.** If the transaction has also changed a role's settings in that database, both catalogs are locked. The agent then only
-terminates that database's sessions at each check.
+**Cost.** One more query for each closure, and one for each locked database. Each takeover and unfreeze reads `pg_hba.conf`.
 
-**Test.** tests/postgres/test_database_closure.py. One case of `test_database_whose_settings_are_locked_too_is_closed` is expected to fail.
+**Remainder.** The rule needs a writable file. It omits the Unix socket, through which the operator resolves the transaction.
+The agent then only terminates that database's sessions at each check.
+
+**Test.** tests/postgres/test_database_closure.py.

@@ -1,14 +1,17 @@
 """A server's databases are closed although `ALTER DATABASE` fails for one of them."""
 
 import contextlib
+from urllib.parse import quote
 
 import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
-from tenantshift.postgres.closed_databases import STALE_PRIMARY
+from tenantshift.postgres.closed_databases import STALE_PRIMARY, admit_clients
+from tenantshift.postgres.hba_rules import reject_database
 from tenantshift.postgres.hosts import build_connection_parameters, connect_with_timeout
 from tenantshift.postgres.login_block import LoginBlock
+from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import add_external_server, run_external_server
 from tests.postgres.support import create_postgres_cluster, fetch_value, get_standby_agent
@@ -139,10 +142,7 @@ async def test_end_of_a_closure_keeps_the_login_block_of_a_held_copy(instance):
     "subjects",
     [
         ["DATABASE locked"],
-        pytest.param(
-            ["DATABASE locked", "ROLE postgres IN DATABASE locked"],
-            marks=pytest.mark.xfail(reason="runbook-5", strict=True, raises=AssertionError),
-        ),
+        ["DATABASE locked", "ROLE postgres IN DATABASE locked"],
     ],
 )
 async def test_database_whose_settings_are_locked_too_is_closed(instance, subjects):
@@ -155,6 +155,23 @@ async def test_database_whose_settings_are_locked_too_is_closed(instance, subjec
         assert not is_open(instance, "locked")
         await STALE_PRIMARY.open_databases(session)
         assert not await session.fetch_rows("TABLE pg_db_role_setting")
+        await admit_clients(session)
+        assert is_open(instance, "locked")
+
+
+@pytest.mark.parametrize("name", ["all", "@file", 'it\'s \\1 & #2, "josé"'])
+async def test_hba_rule_rejects_only_its_database(instance, name):
+    execute_statement(instance, f"CREATE DATABASE {quote_identifier(name)} TEMPLATE other")
+    rules = (path := instance.pgdata / "pg_hba.conf").read_bytes()
+    async with open_session(instance) as session:
+        for _ in range(2):
+            await reject_database(session, name)
+
+        assert not is_open(instance, quote(name))
+        assert is_open(instance, "other")
+        await admit_clients(session)
+    assert is_open(instance, quote(name))
+    assert path.read_bytes() == rules
 
 
 def test_new_generation_keeps_the_session_that_resolves_a_prepared_grant(create_cluster):

@@ -268,12 +268,47 @@ def test_superseded_copy_with_a_prepared_grant_is_no_second_writer(two_phase_clu
     assert f"{moved}.1.old" in list_databases(cluster, "db-0")
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(reason="restore-2", strict=True, raises=TimeoutError)
-def test_source_that_cannot_close_a_held_copy_serves_its_other_tenants(two_phase_cluster):
+@pytest.mark.parametrize("obstacle", ["locked_settings", "replication_role"])
+def test_source_that_cannot_close_a_held_copy_serves_its_other_tenants(two_phase_cluster, obstacle):
     cluster = two_phase_cluster
     moving, resident = cluster.create_tenants("db-0", 2, file_count=0)
-    prepare_grant(cluster, moving, f'ALTER DATABASE "{moving}" SET work_mem = 8192')
+    connection_string = read_connection_string(cluster, moving)
+
+    def create_login(name):
+        with connect_to_server(cluster, "db-0") as connection:
+            options = "LOGIN REPLICATION PASSWORD 'secret' IN ROLE tenant_owner"
+            connection.execute(f"CREATE ROLE {name} {options}")
+
+    def connect_as_new_role(**parameters):
+        return psycopg.connect(connection_string, user="later", password="secret", **parameters)
+
+    if obstacle == "locked_settings":
+        prepare_grant(cluster, moving, f'ALTER DATABASE "{moving}" SET work_mem = 8192')
+    else:
+        create_login("earlier")
+        prepare_grant(cluster, moving)
+
+    move_id = restart_source_without_target(cluster, moving)
+
+    wait_for_database(cluster, "db-0", resident)
+    create_login("later")
+    assert not accepts_connections(cluster, "db-0", moving)
+    for parameters in ({}, {"replication": "database"}):
+        with pytest.raises(psycopg.OperationalError, match=r"pg_hba\.conf rejects"):
+            connect_as_new_role(**parameters)
+    cluster.start()
+    cluster.wait_for_operation(move_id)
+    wait_for_database(cluster, "db-0", moving)
+    connect_as_new_role().close()
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="restore-2", strict=True, raises=TimeoutError)
+def test_source_with_locked_role_settings_serves_its_other_tenants(two_phase_cluster):
+    cluster = two_phase_cluster
+    moving, resident = cluster.create_tenants("db-0", 2, file_count=0)
+    statement = f'ALTER ROLE CURRENT_USER IN DATABASE "{moving}" SET work_mem = 8192'
+    prepare_grant(cluster, moving, f'{statement}; ALTER DATABASE "{moving}" SET work_mem = 8192')
 
     restart_source_without_target(cluster, moving)
 

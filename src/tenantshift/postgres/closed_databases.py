@@ -3,7 +3,7 @@
 Two mechanisms do that. `ALLOW_CONNECTIONS false` needs no configuration, and survives restarts.
 The admission file, which `pg_hba.conf` includes, is reset before PostgreSQL starts, so it also
 covers the time before an agent has seen the server. A database whose row in `pg_database` is locked
-gets a `LoginBlock` instead of the first.
+gets a `LoginBlock` instead of the first, or else a rule in `pg_hba.conf`.
 """
 
 import contextlib
@@ -11,10 +11,15 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from tenantshift.postgres.catalog_text import has_invalid_bytes
+from tenantshift.postgres.hba_rules import (
+    list_rejected_databases,
+    reject_database,
+    remove_rejection,
+)
 from tenantshift.postgres.login_block import LoginBlock
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import APPLICATION_NAME
-from tenantshift.postgres.session import SqlBusyError, SqlSession
+from tenantshift.postgres.session import SqlBusyError, SqlError, SqlSession
 from tenantshift.postgres.settings_check import ADMISSION_FILE_SETTING
 from tenantshift.protocol.types import LogPosition
 
@@ -112,6 +117,9 @@ class DatabaseClosure(NamedTuple):
                     statement = block.build_block(is_per_role)
                     await session.execute(*preamble, _SET_LOCK_TIMEOUT, statement, insertion)
                     break
+            else:
+                with contextlib.suppress(SqlError):  # The file can be read-only.
+                    await reject_database(session, name)
         await session.execute(TERMINATE_CLIENTS.format(condition=f"d.datname = {literal}"))
         if was_installed:
             await block.record_termination()
@@ -173,6 +181,9 @@ async def close_old_disk(session: SqlSession, timeline: int, log_end: LogPositio
 async def admit_clients(session: SqlSession) -> None:
     """Call this once the server has been checked, and its superseded copies are fenced."""
     await OLD_LEDGER.open_databases(session)
+    for name in await list_rejected_databases(session):
+        if not await LoginBlock(session, name).is_installed():  # A held copy keeps both.
+            await remove_rejection(session, name)
     if path := await session.fetch_value(
         "SELECT current_setting(%s, true)", ADMISSION_FILE_SETTING
     ):

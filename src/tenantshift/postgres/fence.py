@@ -8,6 +8,7 @@ out. The export's own sessions are already connected and never need to reconnect
 import contextlib
 from collections.abc import Sequence
 
+from tenantshift.postgres.hba_rules import remove_rejection
 from tenantshift.postgres.login_block import LoginBlock
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import TERMINATION_TIMEOUT_SECONDS, PostgresServer
@@ -195,6 +196,7 @@ class Fence:
                 await session.execute(
                     self._build_access_statements(is_allowed), self.login_block.build_removal()
                 )
+            await remove_rejection(session, self._database)
 
     def _build_access_statements(self, is_allowed: bool) -> str:
         """Unlike ALTER DATABASE, an UPDATE also accepts the rest of an interrupted DROP."""

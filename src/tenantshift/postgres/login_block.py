@@ -2,12 +2,20 @@
 
 A login fails if a library of `session_preload_libraries` is missing, and only a superuser can
 override that setting. A WAL sender loads no such library, so it is made read-only instead.
+Where those settings are locked too, or do not suffice, a rule in `pg_hba.conf` is added.
 """
 
+import contextlib
+
+from tenantshift.postgres.hba_rules import (
+    list_rejected_databases,
+    reject_database,
+    remove_rejection,
+)
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
-from tenantshift.postgres.settings_check import ADMISSION_FILE_SETTING
+from tenantshift.postgres.session import SqlBusyError, SqlError, SqlSession
+from tenantshift.postgres.settings_check import ADMISSION_FILE_SETTING, LAUNCHED_SETTING
 
 # The last entry for a name applies, so the database's own entries stay. `TRU` differs from those.
 _LIBRARY_ENTRY = "'session_preload_libraries=database_closed_by_tenantshift'"
@@ -54,15 +62,37 @@ WHERE setdatabase = {{database_oid}} AND setrole = 0 AND setconfig @> {_ENTRIES}
         AND (rolreplication OR has_parameter_privilege(r.oid, 'session_preload_libraries', 'SET'))
         AND has_database_privilege(r.oid, setdatabase, 'CONNECT'))
 """
+_IS_LAUNCHED_QUERY = f"SELECT WHERE current_setting('{LAUNCHED_SETTING}', true) = 'on'"
 
 
 class LoginBlock:
     def __init__(self, server: PostgresServer | SqlSession, database: str) -> None:
         self._server = server
+        self._database = database
         self._oid_query = f"(SELECT oid FROM pg_database WHERE datname = {quote_literal(database)})"
 
+    def _borrow_session(self) -> contextlib.AbstractAsyncContextManager[SqlSession]:
+        if isinstance(self._server, SqlSession):
+            return contextlib.nullcontext(self._server)
+        return self._server.borrow_session()
+
     async def block_logins(self) -> None:
-        await self._server.execute(self.build_block())
+        try:
+            await self._server.execute(self.build_block())
+        except SqlBusyError:
+            await self._server.execute(self.build_block(is_per_role=True))
+        if await self._is_launched() and not await self.is_effective():
+            async with self._borrow_session() as session:
+                with contextlib.suppress(SqlError):  # `is_effective` then stays false.
+                    await reject_database(session, self._database)
+
+    async def _is_launched(self) -> bool:
+        """On any other server, Patroni or a configuration tool can rewrite `pg_hba.conf`."""
+        return bool(await self._server.fetch_rows(_IS_LAUNCHED_QUERY))
+
+    async def has_hba_rule(self) -> bool:
+        async with self._borrow_session() as session:
+            return self._database in await list_rejected_databases(session)
 
     def build_block(self, is_per_role: bool = False) -> str:
         """With `is_per_role`, the database's own settings may be locked, but new roles log in."""
@@ -85,10 +115,12 @@ class LoginBlock:
         return bool(await self._server.fetch_rows(query))
 
     async def unblock_logins(self) -> None:
-        await self._server.execute(self.build_removal())
+        async with self._borrow_session() as session:
+            await session.execute(self.build_removal())
+            await remove_rejection(session, self._database)
 
     def build_removal(self) -> str:
-        """Return `unblock_logins` as statements. Without a block they lock no row."""
+        """Return the statements of `unblock_logins`. Without a block they lock no row."""
         return _UNBLOCK_LOGINS.format(database_oid=self._oid_query)
 
     async def is_effective(self) -> bool:
@@ -96,5 +128,6 @@ class LoginBlock:
 
         It may not if only its admission file excludes a non-superuser that can override the block.
         """
-        query = _EFFECTIVE_QUERY.format(database_oid=self._oid_query)
-        return bool(await self._server.fetch_rows(query))
+        if await self._server.fetch_rows(_EFFECTIVE_QUERY.format(database_oid=self._oid_query)):
+            return True
+        return await self._is_launched() and await self.is_installed() and await self.has_hba_rule()

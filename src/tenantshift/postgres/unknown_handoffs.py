@@ -17,11 +17,13 @@ from tenantshift.postgres.asynchronous_handoff import AsynchronousFreezes
 from tenantshift.postgres.closed_databases import OLD_LEDGER
 from tenantshift.postgres.databases import DatabaseNames
 from tenantshift.postgres.fence import Fence
+from tenantshift.postgres.login_block import LoginBlock
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlBusyError
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.membership import LedgerVerdict
+from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import CopyId, CopyRole, MoveParameters
 
 _TABLE = "tenantshift.held_copies"
@@ -40,6 +42,7 @@ class UnknownHandoffs:
         self._ledger = ledger
         self._names = names
         self._freezes = freezes
+        self._problems = problems
         self.held = HeldCopies(problems)
 
     async def start(self) -> None:
@@ -90,6 +93,7 @@ class UnknownHandoffs:
     ) -> None:
         """The export's job or the move's workflow fences a copy that was handed off."""
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        await self._report_hba_rules()
         if not (copies := self.held.list_copies()):
             return
         verdict = await request_verdict(copies)
@@ -102,6 +106,20 @@ class UnknownHandoffs:
             if copy not in unconfirmed and copy.tenant not in self._ledger.state.exports:
                 await Fence(self._server, self._names.get_name(copy)).unblock_writes()
         await self._store_copies([c for c in copies if c in unconfirmed and self._is_active(c)])
+
+    async def _report_hba_rules(self) -> None:
+        problems = [
+            Problem(
+                kind="database_locked",
+                message=f"pg_hba.conf rejects the clients of tenant {copy.tenant}, because a "
+                "prepared transaction kept the agent from closing its database",
+                next_step="start the target of its move",
+                subject=copy.tenant,
+            )
+            for copy in self.held.list_copies()
+            if await LoginBlock(self._server, self._names.get_name(copy)).has_hba_rule()
+        ]
+        self._problems.set_problems("hba rules", problems)
 
     def _is_active(self, copy: CopyId) -> bool:
         return self._ledger.state.get_role(copy) is CopyRole.ACTIVE
