@@ -16,7 +16,16 @@ roles --exclude` accepts it.
 **Rejected.** Comparing the two servers' hashes would refuse a monitoring role with its own password on each. Changing
 the target's role could lock out a use that no catalog shows.
 
-**Remainder.** A login that was dropped before this version, or before the tenant's first move, has no digest. Refusing
-every login that the source lacks would refuse each server's own roles. `tests/postgres/access/test_open_bugs.py` shows it.
+**Follow-up.** A tenant had no history before its first move. `tenantshift.public_logins` now lists a server's logins that belong to
+no database. Each move adds to it, as does the agent at its start and once a minute. When one is dropped or loses `LOGIN`, every database
+that exists then gets a revocation. A dropped role that was seen connecting counts as revoked too. A departed tenant's role is left out,
+because operators drop those on the old server only.
 
-**Test.** `tests/postgres/access/test_revocations.py` and `test_role_changes.py`.
+**Cost.** One statement each second, and one row for each database and revoked login. A monitoring role that is dropped on one server
+refuses the moves of its tenants that `PUBLIC` can read, until `--exclude`.
+
+**Remainder.** No agent knows a role that was dropped before this version, or within a minute of its creation. PostgreSQL keeps no trace
+of it, so that server equals one that never had the role, whose tenants must move.
+
+**Test.** `tests/postgres/access/test_revocations.py` and `test_role_changes.py`. The follow-up has
+`test_revoked_login_blocks_the_first_move` and the test after it.

@@ -14,9 +14,14 @@ Now `tenantshift.password_changes` lists the digests of each login that a move h
 had fewer changes than the source since their last common hash. That costs one query each second, and a `role sync` after a password was
 set twice on the source and once on the target.
 
-**Remainder.** Changes within one second, or while no agent serves, count as one. Equal counts do not prove equal passwords. A rebuild erases the list.
+The agents also list [each login that belongs to no database](access-16-revoked-login.md), so no move needs to have carried it.
+
+**Remainder, which no comparison can fix.** Changes within one second, or while no agent serves, count as one, and a rebuild erases the list.
+Take two histories: the operator sets one password on both servers, or a different one on each. Either way each server has one new SCRAM hash
+with a random salt, and no process has the passwords. The first must move and the second must not, and telling them apart means breaking SCRAM.
 
 **Rejected, without an attempt.** Refusing every other hash after a rotation would also refuse a role that was rotated correctly on all servers.
 
-**Test.** `test_intermediate_password_blocks_the_return` in tests/postgres/access/test_revocations.py. Its case `alter` is expected to fail.
+**Test.** `test_intermediate_password_blocks_the_return` in tests/postgres/access/test_revocations.py. Its case `alter` always fails:
+a lock keeps the agent from sampling between the two changes.
 `test_rotation_that_the_target_missed_blocks_a_move` covers the follow-up.

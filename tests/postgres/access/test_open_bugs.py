@@ -56,6 +56,7 @@ def test_member_that_only_the_target_knows_gains_no_access(cluster, tenant):
         with connect_to_server(cluster, server, customer.name) as connection:
             connection.execute(f"GRANT INSERT ON note TO {group}")
     other.execute(TARGET, f"GRANT {group} TO {{0}}")
+    AdoptedTenant(cluster, TARGET).execute(TARGET, f"GRANT CREATE ON DATABASE {{0}} TO {group}")
 
     cluster.run_command("move", tenant.name, f"--to={TARGET}")
 
@@ -116,16 +117,3 @@ def test_prepared_grant_does_not_prevent_the_unfreeze(create_cluster):
         wait_until(lambda: tenant.execute(SOURCE, query), "the freeze ends", timeout_seconds=15)
     finally:
         tenant.execute(SOURCE, "ROLLBACK PREPARED 'grant'")
-
-
-@pytest.mark.xfail(
-    reason="access-16: the tenant has no history", raises=AssertionError, strict=True
-)
-def test_login_that_is_dropped_before_the_first_move_gains_no_access(cluster, tenant):
-    tenant.execute(SOURCE, "CREATE ROLE {0}_analyst LOGIN PASSWORD 'first'")
-    AdoptedTenant(cluster).move()
-    tenant.execute(SOURCE, "DROP ROLE {0}_analyst")
-
-    is_moved = cluster.run_command("move", tenant.name, f"--to={TARGET}").returncode == 0
-
-    assert not (is_moved and can_log_in(tenant, TARGET, "{0}_analyst"))

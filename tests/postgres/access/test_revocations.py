@@ -7,6 +7,7 @@ import pytest
 
 from tenantshift.postgres.access.password_changes import PASSWORD_DIGEST
 from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.password_hashes import derive_verifier
 from tenantshift.protocol.poolers import GetRoleVersion
 from tenantshift.protocol.postgres import GetRoleVerifier, SetRoleVerifier
 from tenantshift.runtime.credentials import read_credentials
@@ -23,6 +24,8 @@ from tests.postgres.access.tenants import (
 )
 from tests.postgres.poolers import wait_for_problem
 from tests.postgres.support import connect_to_server, create_postgres_cluster
+
+PUBLIC_LOGIN_QUERY = "SELECT 1 FROM tenantshift.public_logins WHERE role_name = '{0}_analyst'"
 
 
 def create_tenant(cluster, name, owner):
@@ -105,7 +108,9 @@ def test_login_that_is_revoked_after_a_rotation_blocks_the_return(tenant, revoca
     [
         "sync from target",
         "sync from source",
-        pytest.param("alter", marks=pytest.mark.xfail(reason="leads-1", raises=AssertionError)),
+        pytest.param(
+            "alter", marks=pytest.mark.xfail(reason="leads-1", raises=AssertionError, strict=True)
+        ),
     ],
 )
 def test_intermediate_password_blocks_the_return(cluster, tenant, method):
@@ -115,10 +120,13 @@ def test_intermediate_password_blocks_the_return(cluster, tenant, method):
         tenant.move()
         tenant.execute(server, f"ALTER ROLE {role} PASSWORD 'second'")
         if method == "alter":
-            tenant.execute(TARGET, f"ALTER ROLE {role} PASSWORD 'second'")
+            with connect_to_server(cluster, TARGET) as connection, connection.transaction():
+                connection.execute("LOCK tenantshift.password_changes")  # One sample sees both.
+                for password in ("second", "third"):
+                    tenant.execute(TARGET, f"ALTER ROLE {role} PASSWORD '{password}'")
         else:
             cluster.run_json("role", "sync", role, f"--from={server}")
-        tenant.execute(TARGET, f"ALTER ROLE {role} PASSWORD 'third'")
+            tenant.execute(TARGET, f"ALTER ROLE {role} PASSWORD 'third'")
 
         tenant.assert_move_is_refused(f"role sync {role}", SOURCE)
         cluster.run_json("role", "sync", role, f"--from={TARGET}")
@@ -127,6 +135,55 @@ def test_intermediate_password_blocks_the_return(cluster, tenant, method):
     finally:
         for server in (SOURCE, TARGET):
             tenant.execute(server, f"DROP ROLE IF EXISTS {role}")
+
+
+@pytest.mark.parametrize(
+    ("has_connected", "revocation"),
+    [
+        (False, "DROP ROLE {0}_analyst"),
+        (False, "ALTER ROLE {0}_analyst NOLOGIN"),
+        (True, "DROP ROLE {0}_analyst"),
+    ],
+)
+def test_revoked_login_blocks_the_first_move(cluster, tenant, has_connected, revocation):
+    role = f"{tenant.name}_analyst"
+    tenant.execute(SOURCE, f"CREATE ROLE {role} {LOGIN}")
+    try:
+        if has_connected:
+            tenant.execute(TARGET, f"CREATE ROLE {role} {LOGIN}")
+            with connect_to_server(cluster, SOURCE, tenant.name, role, password="first"):
+                cluster.run_json("tenant", "roles", tenant.name)  # This samples the sessions.
+        else:
+            AdoptedTenant(cluster).move()
+        tenant.execute(SOURCE, revocation)
+
+        plan = cluster.run_json("move", tenant.name, f"--to={TARGET}", "--dry-run")
+        assert role in str(plan["blocked_reason"])
+        wait_until(lambda: not tenant.execute(SOURCE, PUBLIC_LOGIN_QUERY), "the agent notices")
+        tenant.assert_move_is_refused(f'ALTER ROLE "{role}" NOLOGIN')
+        AdoptedTenant(cluster).move()  # The role never had access to a later tenant.
+        cluster.run_json("tenant", "roles", tenant.name, f"--exclude={role}")
+        tenant.move()
+    finally:
+        for server in (SOURCE, TARGET):
+            tenant.execute(server, f"DROP ROLE IF EXISTS {role}")
+
+
+def test_revocation_of_a_login_that_no_move_has_carried_blocks_a_move(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, orchestrator_count=1)
+    tenant = AdoptedTenant(cluster)
+    verifier = derive_verifier(f"{tenant.name}_analyst", "first", "key")
+    for server in (SOURCE, TARGET):
+        tenant.execute(server, f"CREATE ROLE {{0}}_analyst LOGIN PASSWORD '{verifier}'")
+    for index in range(2):  # An agent lists the roles at its start, and then once a minute.
+        cluster.get_process(f"{SOURCE}-{index}").kill()
+    cluster.start()
+    wait_until(lambda: tenant.execute(SOURCE, PUBLIC_LOGIN_QUERY), "the agent records the role")
+
+    tenant.execute(SOURCE, "ALTER ROLE {0}_analyst PASSWORD 'second'")
+    tenant.assert_move_is_refused("role sync {0}_analyst")
+    tenant.execute(SOURCE, "DROP ROLE {0}_analyst")
+    tenant.assert_move_is_refused('ALTER ROLE "{0}_analyst" NOLOGIN')
 
 
 def rotate_password(tenant, server, password):

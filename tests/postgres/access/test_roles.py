@@ -168,6 +168,39 @@ def test_groups_of_two_customers_with_one_name_are_not_merged(cluster, tenant):
     tenant.move()
 
 
+@pytest.mark.parametrize("member_server", [SOURCE, TARGET])
+def test_common_member_does_not_merge_the_groups_of_two_customers(cluster, tenant, member_server):
+    other, group = AdoptedTenant(cluster, TARGET), f"{tenant.name}_writers"
+    for customer, server in ((tenant, SOURCE), (other, TARGET)):
+        tenant.execute(server, f"CREATE ROLE {group}; CREATE ROLE {{0}}_support IN ROLE {group}")
+        with customer.connect() as connection:
+            connection.execute(f"GRANT INSERT ON note TO {group}")
+    member = tenant if member_server == SOURCE else other
+    member.execute(member_server, f"CREATE ROLE {{0}}_team IN ROLE {group} ROLE {{0}}")
+
+    plan = cluster.run_json("move", tenant.name, f"--to={TARGET}", "--dry-run")
+    assert f'role "{member.owner}"' in str(plan["blocked_reason"])
+    for customer, server in ((tenant, TARGET), (other, SOURCE), (tenant, TARGET)):
+        customer.assert_move_is_refused(f'role "{member.owner}"', server)
+
+    cluster.run_json("tenant", "roles", tenant.name, f"--exclude={group}")
+    tenant.move()
+
+
+def test_group_of_all_customers_blocks_no_move(cluster, tenant):
+    last, other = AdoptedTenant(cluster), AdoptedTenant(cluster, TARGET)
+    group = f"{tenant.name}_customers"
+    for server in (SOURCE, TARGET):
+        tenant.execute(server, f"CREATE ROLE {group}; CREATE ROLE {{0}}_support IN ROLE {group}")
+    grants = f"GRANT {group} TO {{0}}; GRANT CREATE ON DATABASE {{0}} TO {group}"
+    for customer, server in ((tenant, SOURCE), (last, SOURCE), (other, TARGET)):
+        customer.execute(server, grants)
+
+    tenant.move()
+    last.move()
+    other.move(SOURCE)
+
+
 def test_role_does_not_join_a_group_that_has_privileges_only_on_the_target(cluster, tenant):
     other, group = AdoptedTenant(cluster, TARGET), f"{tenant.name}_writers"
     tenant.execute(SOURCE, f"CREATE ROLE {group} ROLE {{0}}")

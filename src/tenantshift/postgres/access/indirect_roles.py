@@ -5,7 +5,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from tenantshift.postgres.access.private_groups import find_private_groups
 from tenantshift.postgres.access.role_history import read_history
+from tenantshift.postgres.catalog_text import has_invalid_bytes
 from tenantshift.postgres.schema.privileges import parse_setting
 from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.roles import (
@@ -21,7 +23,7 @@ from tenantshift.postgres.schema.stored_code import (
 )
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
-from tenantshift.protocol.postgres import RoleKind
+from tenantshift.protocol.postgres import OWNER_ROLE, RoleKind
 
 _OBJECT_KINDS = (
     *("any_column", "column", "database", "foreign_data_wrapper", "function", "language"),
@@ -54,7 +56,7 @@ SELECT EXISTS (
         AND (catalog, id) NOT IN ({IGNORED_OBJECTS_QUERY}))
 """
 # An agent tracks only the roles of tenants. BETWEEN and ORDER BY force an index probe.
-_CANDIDATES_QUERY = f"""
+_ATTACHED_ROLES = """
 WITH RECURSIVE attached(oid) AS (
     SELECT role_oid FROM tenantshift.roles
     UNION SELECT r.oid FROM tenantshift.logins JOIN pg_authid r ON rolname = role_name
@@ -63,7 +65,12 @@ WITH RECURSIVE attached(oid) AS (
         SELECT FROM pg_shdepend
         WHERE refclassid = 'pg_authid'::regclass AND refobjid BETWEEN r.oid AND r.oid
             AND (dbid <> 0 OR classid = 'pg_database'::regclass) ORDER BY refobjid LIMIT 1) used
-    UNION SELECT member FROM pg_auth_members JOIN attached ON roleid = attached.oid)
+    UNION SELECT member FROM pg_auth_members JOIN attached ON roleid = attached.oid)"""
+_UNATTACHED_LOGINS_QUERY = f"""{_ATTACHED_ROLES}
+SELECT rolname FROM pg_authid WHERE rolcanlogin AND oid NOT IN (TABLE attached)
+    AND NOT starts_with(rolname, '{INTERNAL_ROLE_PREFIX}') AND rolname <> '{OWNER_ROLE}'
+"""
+_CANDIDATES_QUERY = f"""{_ATTACHED_ROLES}
 SELECT rolname, oid IN (TABLE attached), rolcanlogin AND has_database_privilege(oid, %s, 'CONNECT')
 FROM pg_authid WHERE rolname !~ '^(pg_|{INTERNAL_ROLE_PREFIX})'
 """
@@ -140,6 +147,13 @@ async def find_indirect_access(
     return IndirectAccess(roles, has_public_access and await session.fetch_value(query))
 
 
+async def list_unattached_logins(server: PostgresServer) -> list[str]:
+    """Return the roles that a move would carry for their access through PUBLIC."""
+    names = await server.fetch_column(_UNATTACHED_LOGINS_QUERY)
+    roles = await read_roles(server, [name for name in names if not has_invalid_bytes(name)])
+    return [role.name for role in roles if not role.server_rights]
+
+
 async def read_all_roles(
     server: PostgresServer, session: SqlSession, database: str
 ) -> DatabaseRoles:
@@ -147,7 +161,9 @@ async def read_all_roles(
     access = await find_indirect_access(server, session, database, roles)
     if access.roles:
         roles = await read_database_roles(server, database, access.roles)
-    return replace(roles, history=await read_history(server, database, roles, access.is_public))
+    history = await read_history(server, database, roles, access.is_public)
+    private_groups = await find_private_groups(server, database, roles)
+    return replace(roles, history=history, private_groups=private_groups)
 
 
 def _build_use_pattern(name: str) -> bytes:

@@ -13,7 +13,9 @@ import structlog
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.access import departures, password_changes, role_history
 from tenantshift.postgres.access.absent_roles import AbsentRoles, choose_definition
+from tenantshift.postgres.access.indirect_roles import list_unattached_logins
 from tenantshift.postgres.access.logins import delete_orphaned_logins, record_logins, store_logins
+from tenantshift.postgres.access.private_groups import refuse_merged_groups
 from tenantshift.postgres.access.role_uses import find_using_databases
 from tenantshift.postgres.databases import DatabaseNames
 from tenantshift.postgres.quoting import quote_identifier
@@ -68,6 +70,7 @@ class RoleRegistry:
         await self._server.execute(
             role_history.HISTORY_TABLE,
             role_history.OWNER_MEMBERS_TABLE,
+            role_history.PUBLIC_LOGINS_TABLE,
             password_changes.PASSWORD_CHANGES_TABLE,
             *departures.DEPARTURE_TABLES,
         )
@@ -76,12 +79,15 @@ class RoleRegistry:
         """The cleanup covers a deletion that a crash interrupted, and an operator's changes."""
         await record_logins(self._server)
         await password_changes.record_password_changes(self._server, [])
+        await role_history.record_revocations(self._server)
         if (now := asyncio.get_running_loop().time()) >= self._next_cleanup_time:
             self._next_cleanup_time = now + CLEANUP_INTERVAL_SECONDS
             await delete_orphaned_logins(self._server)
             await role_history.delete_orphaned_history(self._server)
             await password_changes.delete_orphaned_changes(self._server)
             await role_history.record_owner_members(self._server, None)
+            public_logins = await list_unattached_logins(self._server)
+            await role_history.record_public_logins(self._server, public_logins)
             async with self._lock:
                 await self._server.execute(_FORGET_STATEMENT)
                 await departures.delete_orphaned_departures(self._server)
@@ -179,9 +185,11 @@ class RoleRegistry:
             reserved_names.update(roles)
             try:
                 await self._import_definitions(copy, required, roles)
-            except RefusedError:  # The rollback must not mark this server's own hashes superseded.
+            except RefusedError:
+                # The rollback must not mark this server's hashes superseded, or its groups shared.
                 for actual in await role_sql.read_roles(self._server, new_names):
-                    if actual.verifier != roles[actual.name].verifier:
+                    is_group = not (actual.can_log_in or actual.verifier)
+                    if is_group or actual.verifier != roles[actual.name].verifier:
                         reserved_names.discard(actual.name)
                 raise
 
@@ -190,7 +198,9 @@ class RoleRegistry:
     ) -> None:
         await role_sql.refuse_other_public_grants(self._server, required)
         await role_history.refuse_revoked_logins(self._server, required)
-        if revocations := await refuse_additional_members(self._server, required):
+        revocations = await refuse_additional_members(self._server, required)
+        await refuse_merged_groups(self._server, required)
+        if revocations:
             await self._alter_roles(*revocations)
         public_roles = {r.name: r for r in required.roles if r.kind is RoleKind.PUBLIC}
         await self._replace_disabled_roles(roles | public_roles)
@@ -236,6 +246,7 @@ class RoleRegistry:
     async def check_roles(self, required: DatabaseRoles) -> None:
         """Raise what `import_roles` would raise now, and change nothing."""
         await refuse_additional_members(self._server, required)
+        await refuse_merged_groups(self._server, required)
         await role_sql.refuse_other_public_grants(self._server, required)
         await role_history.refuse_revoked_logins(self._server, required)
         await role_sql.plan_role_changes(self._server, required.roles)

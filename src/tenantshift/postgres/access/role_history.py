@@ -12,6 +12,7 @@ from collections.abc import Iterable
 from tenantshift.postgres.access import password_changes
 from tenantshift.postgres.access.password_changes import PASSWORD_DIGEST
 from tenantshift.postgres.catalog_text import has_invalid_bytes
+from tenantshift.postgres.databases import TEMPLATE_PREFIX
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.roles import DatabaseRoles, RoleHistory
 from tenantshift.postgres.server import PostgresServer
@@ -24,6 +25,9 @@ HISTORY_TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.role_history (
 OWNER_MEMBERS_TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.owner_members (
     owner_oid oid, member_name name, PRIMARY KEY (owner_oid, member_name))"""
 """A tenant that has never moved has no history, but another one can carry its owner's members."""
+PUBLIC_LOGINS_TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.public_logins (
+    role_name name PRIMARY KEY)"""
+"""The logins that belong to no database. A revoked one enters the history of every database."""
 ANY_DIGEST = "*"
 
 _CAN_LOG_IN = "(rolcanlogin AND coalesce(rolvaliduntil > now(), true))"
@@ -32,11 +36,19 @@ _EXCLUDED_NAMES = """
 SELECT role_name FROM tenantshift.logins JOIN pg_database ON oid = database_oid
 WHERE datname = %s AND NOT is_carried
 """
+_IS_REVOKED_NAME = f"""NOT EXISTS (
+    SELECT FROM pg_authid r WHERE rolname = role_name AND ({_CAN_LOG_IN} OR {_IS_DISABLED}))"""
+# It adds the revocations that are not stored yet, and the database's dropped clients.
+_HISTORY_ROWS = f"""pg_database d CROSS JOIN LATERAL (
+    SELECT role_name, digest, is_revoked FROM tenantshift.role_history WHERE database_oid = d.oid
+    UNION ALL SELECT role_name, '{ANY_DIGEST}', true FROM tenantshift.public_logins
+    WHERE {_IS_REVOKED_NAME}
+    UNION ALL SELECT role_name, '{ANY_DIGEST}', true FROM tenantshift.logins
+    WHERE database_oid = d.oid AND is_carried AND {_IS_REVOKED_NAME}) history"""
 # An empty digest records only the name.
 _READ_QUERY = f"""
 SELECT DISTINCT role_name, entries.*
-FROM tenantshift.role_history JOIN pg_database d ON d.oid = database_oid
-    LEFT JOIN pg_authid r ON rolname = role_name, LATERAL (
+FROM {_HISTORY_ROWS} LEFT JOIN pg_authid r ON rolname = role_name, LATERAL (
     SELECT digest, digest <> '' AND CASE
         WHEN {_CAN_LOG_IN} THEN digest NOT IN ('{ANY_DIGEST}', {PASSWORD_DIGEST})
         ELSE is_revoked OR NOT {_IS_DISABLED} END
@@ -72,6 +84,24 @@ FROM pg_database, unnest(%s::name[], %s::text[]) entries(name, digest) WHERE dat
 ON CONFLICT (database_oid, role_name, digest) DO UPDATE SET is_revoked = excluded.is_revoked
 RETURNING 1
 """
+# An operator drops the role of a departed tenant without revoking it on that tenant's server.
+_HAS_DEPARTED = """EXISTS (
+    SELECT FROM tenantshift.departed_tenants JOIN pg_authid ON oid = role_oid
+    WHERE rolname = role_name)"""
+_RECORD_PUBLIC_LOGINS_QUERY = f"""
+INSERT INTO tenantshift.public_logins
+SELECT role_name FROM unnest(%s::name[]) role_name JOIN pg_authid ON rolname = role_name
+WHERE {_CAN_LOG_IN} AND NOT {_HAS_DEPARTED} ORDER BY 1 ON CONFLICT DO NOTHING RETURNING 1
+"""
+_RECORD_REVOCATIONS_STATEMENT = f"""
+WITH removed AS (
+    DELETE FROM tenantshift.public_logins WHERE {_IS_REVOKED_NAME} OR {_HAS_DEPARTED}
+    RETURNING role_name)
+INSERT INTO tenantshift.role_history
+SELECT oid, role_name, '{ANY_DIGEST}', true FROM removed, pg_database
+WHERE NOT ({_HAS_DEPARTED} OR starts_with(datname, '{TEMPLATE_PREFIX}'))
+ORDER BY 1, 2 ON CONFLICT DO NOTHING
+"""
 _REVOKED_LOGINS_QUERY = f"""
 SELECT rolname FROM pg_authid JOIN unnest(%s::name[], %s::text[]) revoked(name, digest)
     ON name = rolname AND digest IN ('{ANY_DIGEST}', {PASSWORD_DIGEST})
@@ -104,10 +134,7 @@ async def read_history(
 
 
 async def has_history(server: PostgresServer, database: str, name: str) -> bool:
-    query = (
-        "SELECT FROM tenantshift.role_history JOIN pg_database ON oid = database_oid "
-        "WHERE datname = %s AND role_name = %s"
-    )
+    query = f"SELECT FROM {_HISTORY_ROWS} WHERE datname = %s AND role_name = %s"
     is_member = name in await server.fetch_column(_MEMBERS_QUERY, database)
     return is_member or bool(await server.fetch_rows(query, database, name))
 
@@ -115,6 +142,15 @@ async def has_history(server: PostgresServer, database: str, name: str) -> bool:
 async def record_owner_members(server: PostgresServer, database: str | None) -> None:
     """None selects all databases."""
     await server.fetch_rows(_RECORD_MEMBERS_QUERY, database)
+
+
+async def record_public_logins(server: PostgresServer, names: list[str]) -> None:
+    await password_changes.record_password_changes(server, names)
+    await server.fetch_rows(_RECORD_PUBLIC_LOGINS_QUERY, names)
+
+
+async def record_revocations(server: PostgresServer) -> None:
+    await server.execute(_RECORD_REVOCATIONS_STATEMENT)
 
 
 async def list_other_roles(
@@ -136,7 +172,7 @@ async def record_roles(server: PostgresServer, database: str, current: DatabaseR
     if names:
         await server.fetch_rows(_RECORD_QUERY, database, names)
     if public_names := _list_public_names(current):
-        await password_changes.record_password_changes(server, public_names)
+        await record_public_logins(server, public_names)
     if any(role.memberships for role in current.roles):
         await record_owner_members(server, database)
 

@@ -12,11 +12,13 @@ from tenantshift.postgres.access import role_history
 from tenantshift.postgres.access.hba import HbaCheck
 from tenantshift.postgres.access.indirect_roles import IndirectAccess, find_indirect_access
 from tenantshift.postgres.access.logins import read_logins, record_logins, store_logins
+from tenantshift.postgres.access.private_groups import find_private_groups
 from tenantshift.postgres.access.registry import RoleRegistry
 from tenantshift.postgres.databases import DatabaseNames
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.roles import (
     DatabaseRoles,
+    PrivateGroups,
     check_roles_unchanged,
     read_database_roles,
     read_roles_by_name,
@@ -69,6 +71,7 @@ class AccessExport:
         self._poolers: list[PoolerInstance] = []
         self._indirect_access = IndirectAccess({}, is_public=False)
         self._other_roles: list[str] | None = None  # read once, because other tenants add to them
+        self._private_groups = PrivateGroups()
         self._sent: TenantAccess | None = None
         self._is_confirmed = False  # The target has stored `_sent`.
 
@@ -107,9 +110,11 @@ class AccessExport:
         roles = await read_database_roles(server, database, indirect_roles)
         history = await role_history.read_history(server, database, roles, is_public)
         if self._other_roles is None:
+            self._private_groups = await find_private_groups(server, database, roles)
             self._other_roles = await role_history.list_other_roles(server, database, roles)
+        history = replace(history, other_names=self._other_roles)
         return TenantAccess(
-            replace(roles, history=replace(history, other_names=self._other_roles)),
+            replace(roles, history=history, private_groups=self._private_groups),
             await read_logins(server, database),
             self._poolers,
             database,

@@ -179,12 +179,20 @@ class RoleHistory(Struct, frozen=True):
     rotations: dict[str, list[str]] = {}  # as from `read_rotations`
 
 
+class PrivateGroups(Struct, frozen=True):
+    """The groups that no database but that of `tenant` has used on its server."""
+
+    tenant: str = ""
+    names: list[str] = []
+
+
 class DatabaseRoles(Struct, frozen=True):
     roles: list[DatabaseRole]
     privileged_names: list[str]  # Every member of these is in `roles`.
     public_grants: list[str]  # such as "SET ON PARAMETER log_statement"
     unused_groups: list[str]  # Membership in these gives access to no database.
     history: RoleHistory = RoleHistory()
+    private_groups: PrivateGroups = PrivateGroups()
 
 
 async def read_database_roles(
