@@ -12,7 +12,7 @@ import pytest
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlError
-from tenantshift.protocol.postgres import LocateDatabase
+from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY, LocateDatabase
 from tenantshift.protocol.types import CopyId
 from tenantshift.runtime.rpc import TcpNetwork
 from tenantshift.verification.polling import wait_until
@@ -318,3 +318,26 @@ async def test_block_fails_if_an_abandoned_stream_has_ended_its_transaction(clus
                 async for _ in connection.cursor().stream(query):
                     break
     assert count_notes(cluster, tenant) == 0
+
+
+@pytest.mark.parametrize("isolation_level", [psycopg.IsolationLevel.REPEATABLE_READ, None])
+async def test_first_query_of_a_block_takes_its_snapshot(cluster, tenant, isolation_level):
+    async with (
+        open_library_client(cluster) as client,
+        client.begin_transaction(tenant, isolation_level=isolation_level) as connection,
+    ):
+        await connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        with connect_to_source(cluster, tenant) as writer:
+            writer.execute(INSERT)
+        await connection.execute("LOCK TABLE note")
+        assert (await connection.execute("TABLE note")).rowcount == 1
+
+
+@pytest.mark.parametrize("statement", [INSERT, "SELECT 1 / 0", "SELECT pg_advisory_unlock_all()"])
+async def test_block_that_has_ended_does_not_hold_up_a_cutover(cluster, tenant, statement):
+    async with open_library_client(cluster) as client:
+        with contextlib.suppress(psycopg.errors.DivisionByZero):
+            async with client.begin_transaction(tenant) as connection:
+                await connection.execute(statement)
+        with connect_to_source(cluster, tenant) as other:
+            assert fetch_value(other, f"SELECT pg_try_advisory_lock({CUTOVER_LOCK_KEY})")

@@ -22,25 +22,39 @@ from tenantshift.runtime.libpq import (
     abort_after_timeout,
     abort_connection,
     describe_error,
+    read_result,
     require_replication,
+    send_query,
 )
 
 DEFAULT_TIMEOUT_SECONDS = 15.0
+UNLOCK_TIMEOUT_SECONDS = 2.0
 
-# `require_replication` needs the session's warnings. The last column is whether the session has
-# kept the lock by which `tenant release` finds it: an earlier block may have unlocked it.
-_FIRST_STATEMENT = f"""
-SELECT pg_catalog.pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY}),
-    CASE WHEN pg_catalog.current_setting('client_min_messages') OPERATOR(pg_catalog.=) 'error'
-    THEN pg_catalog.set_config('client_min_messages', 'warning', true) END,
+# The last column is whether the session has kept the lock by which `tenant release` finds it:
+# an earlier block may have unlocked it.
+_LOCK_STATEMENT = f"""
+SELECT pg_catalog.pg_advisory_lock_shared({CUTOVER_LOCK_KEY}),
+    pg_catalog.current_setting('client_min_messages'),
     pg_catalog.pg_advisory_xact_lock_shared({ROUTER_LOCK_KEY}),
     CASE WHEN pg_catalog.pg_advisory_unlock_shared({ROUTER_LOCK_KEY})
     THEN pg_catalog.pg_try_advisory_lock_shared({ROUTER_LOCK_KEY}) END
 """
+_UNLOCK_STATEMENT = f"SELECT pg_catalog.pg_advisory_unlock_shared({CUTOVER_LOCK_KEY})"
 # The commit of a transaction that has an ID can still skip the standbys, if it wrote no WAL.
 _LAST_STATEMENTS = (
     f"SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NULL; {CONFIRM_PRIMARY}"
 )
+
+
+async def _release_cutover_lock(connection: Connection) -> None:
+    """A failure closes `connection`, and does not change the outcome of its block."""
+    with contextlib.suppress(psycopg.Error), contextlib.ExitStack() as cleanup:
+        cleanup.callback(connection.pgconn.finish)
+        with abort_after_timeout(connection, UNLOCK_TIMEOUT_SECONDS):
+            await send_query(connection, _UNLOCK_STATEMENT.encode())
+            while await read_result(connection) is not None:
+                pass
+        cleanup.pop_all()
 
 
 @contextlib.asynccontextmanager
@@ -136,11 +150,15 @@ class PostgresClient:
                 await connection.set_isolation_level(isolation_level)
                 with abort_after_timeout(connection, timeout_seconds):
                     await confirm_primary(connection)
+                    # Before BEGIN, because a transaction's first query takes its snapshot.
+                    attempt.push_async_callback(_release_cutover_lock, connection)
+                    result = (await connection.execute(_LOCK_STATEMENT)).pgresult
+                    if result is None or result.get_value(0, 3) is None:
+                        await connection.close()
+                        raise UnavailableError(f"a session of tenant {tenant} has lost its lock")
                     await attempt.enter_async_context(_run_confirmed_transaction(connection))
-                    cursor = await connection.execute(_FIRST_STATEMENT)
-                if cursor.pgresult is None or cursor.pgresult.get_value(0, 3) is None:
-                    await connection.close()
-                    raise UnavailableError(f"a session of tenant {tenant} has lost its lock")
+                    if result.get_value(0, 1) == b"error":  # `require_replication` needs warnings.
+                        await connection.execute("SET LOCAL client_min_messages = warning")
                 stack.push_async_exit(attempt.pop_all())
         except psycopg.OperationalError as error:
             raise UnavailableError(describe_error(error)) from None
