@@ -32,6 +32,7 @@ member that shares a host with the control plane.
 
 **Copies that nothing proves obsolete.** With an old disk and an old catalog, a deleted tenant's copy and a live tenant's last
 copy are the same bytes and the same records. Deleting one deletes the other, so the drain names the copy and waits.
+Other servers now [record each deletion](recovery-2-disk-before-recovery.md), so that needs the loss of their records too.
 
 ## Open
 

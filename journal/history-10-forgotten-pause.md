@@ -9,7 +9,12 @@ Found by a model that checked histories of requests.
 **Fix.** A change of the region's pause or windows then raises the versions of up to 16 servers. So does pausing
 or cancelling an operation other than a single `move`.
 
-**Cost and remainder.** One more commit. The servers learn the version with their next heartbeat, so a loss
-within that second is not detected.
+**Second fix.** The servers learned that version only with their next heartbeat, so a loss within that second went unnoticed. Every
+change through the admin API now raises the versions of three available servers, and is acknowledged once one has committed its version.
+If the catalog restarts before that, the outcome is unknown.
 
-**Test.** `tests/unit/orchestrator/test_old_catalogs.py`.
+**Cost and remainder.** One more commit in the catalog, and one on up to three servers. If none of them answers within 2 s, the change
+succeeds without a witness, and the log has `change_not_witnessed`. Refusing it would prevent `region pause` and `declare-lost` while
+servers are down.
+
+**Test.** `tests/unit/orchestrator/test_old_catalogs.py`, `tests/unit/orchestrator/test_witnesses.py`.

@@ -12,7 +12,14 @@ trusted the old disk.
 recoveries, so a lower one is an old disk: it adopts the identity again, and is fenced and repaired like any
 other. A rebuild also keeps a placement whose server has never had the copy, as `missing_copy`.
 
-**Cost and remainder.** A catalog that an earlier release rebuilt lacks that revision until its next rebuild. If
-the catalog and a server are both old, a deleted tenant can still return: only those two disks recorded the deletion.
+**Second fix.** If the catalog and a server were both old, a deleted tenant still returned, because only those two disks recorded the
+deletion. Up to three other servers now record it before it finishes. A rebuild gives no route to a copy at or below a deleted epoch, and
+the repair fences and keeps it. The same record lets a rebuild delete a retired copy of that tenant, which had blocked a drain (journal 39).
 
-**Test.** `tests/unit/orchestrator/test_old_catalogs.py`.
+**Cost and remainder.** A deletion takes one more round trip, or 2 s if no witness answers. One optional field in a ledger record. A tenant
+that was restored on purpose together with the catalog now needs `server revive-copy`. The tenant can still return if no other
+server with tenants stored the deletion, or all of those have lost or pruned it. Every disk is then as if the tenant had never been deleted.
+A catalog that an earlier release rebuilt lacks the revision of adoption until its next rebuild.
+
+**Test.** `tests/unit/orchestrator/test_old_catalogs.py`, `tests/unit/orchestrator/test_witnesses.py`.
+`test_old_catalog_confirms_no_creation_or_move` now stops the witnesses during its deletion, because it needs an undetected rollback.

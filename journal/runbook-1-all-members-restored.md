@@ -13,6 +13,11 @@ The server must then confirm its records again. Without that, disks that followe
 so a departed tenant's old copy took writes until the repair. Replies now have `has_accepted_rollback`, and each generation begins
 with the check while that holds. Until the repair has ended, a failover therefore needs the control plane.
 
+**That was incomplete,** as a model found in the code. The flag was in memory, and came only from the catalog. During an outage of the
+control plane, a restarted member promoted itself and served unchecked. The primary now passes the flag to its standbys, and nobody
+promotes itself while any member reports it. A self-promotion needs a member that has followed a primary since its start, so nothing is stored.
+Withholding autonomy was tried first, and failed: members that are all present need none.
+
 **Rejected.** A quarantine at each such refusal would offer the command while the member with the latest data is only stopped.
 
 **Test.** `tests/unit/orchestrator/test_restored_members.py`.

@@ -8,6 +8,10 @@ Found by a model that tested recent fixes.
 
 **Fix.** `tenant create`, `seed` and `adopt` ask the regions that the orchestrator does not know.
 
-**Cost and remainder.** The API itself checks such a region only after the restart that `up` asks for.
+**Second fix.** That left the API unchecked. A region asks all others before it takes a name, and that request now names its own
+orchestrators, signed with the cluster token. The receiver asks them from then on.
 
-**Test.** `tests/unit/cli/test_fleet_client.py`.
+**Cost and remainder.** An orchestrator that crashes and restarts with its old flags forgets the new region until that takes its next name.
+Storing it was rejected, because every creation would then wait for a removed region for ever.
+
+**Test.** `tests/unit/cli/test_fleet_client.py`, `test_api_refuses_a_name_of_a_region_that_was_added_later` in `tests/operator/test_regions.py`.

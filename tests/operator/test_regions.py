@@ -117,7 +117,6 @@ def test_name_stays_unique_while_its_region_is_down(create_cluster):
     assert cluster.run_command("tenant", "create", "acme", "--region=us").returncode != 0
 
 
-@pytest.mark.xfail(reason="verify-5", raises=AssertionError)
 def test_api_refuses_a_name_of_a_region_that_was_added_later(create_cluster):
     cluster = create_cluster(servers=SERVERS[:1], orchestrator_count=1, app_server_count=0)
     fleet = tomllib.loads(cluster.fleet_file.read_text())

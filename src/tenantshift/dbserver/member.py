@@ -163,6 +163,9 @@ class Member:
             self.incarnation.replica.observe_assignment(reply)
             self._limits_wakeup.notify()
 
+    def _has_accepted_rollback(self) -> bool:
+        return self._rollback_order is not None
+
     def _observe_rollback(self, reply: AssignmentReply) -> None:
         """A stale reply from before the acceptance has a lower order than the next promotion."""
         order = reply.assignment.configuration.order
@@ -197,6 +200,7 @@ class Member:
         own = Peer(self._settings.name, self._settings.rpc_address)
         replica = Replica(own, assignment, self._environment, self._control_plane)
         replica.group.is_always_autonomous = self._settings.always_autonomous
+        replica.group.has_accepted_rollback = self._has_accepted_rollback
         service = ServerService(
             assignment.server,
             self._environment,
@@ -204,7 +208,7 @@ class Member:
             self._control_plane.call,
             self._get_resources,
             # Only the catalog knows what a disk lacks if no peer has a later one.
-            needs_check=lambda: len(assignment.members) == 1 or self._rollback_order is not None,
+            needs_check=lambda: len(assignment.members) == 1 or self._has_accepted_rollback(),
         )
         engine = StorageEngine(
             server=assignment.server,

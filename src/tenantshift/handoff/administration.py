@@ -19,6 +19,7 @@ from tenantshift.protocol.commands import (
     SetLimits,
     SetSealed,
     SetSuspended,
+    WitnessChange,
 )
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import CatalogVersion, CopyRole, TenantUsage, UsageReport
@@ -58,6 +59,16 @@ class Administration:
         await self._primary.commit(
             records.FloorsPruned(command.floors, command.catalog.revision, catalog=command.catalog)
         )
+
+    async def witness_change(self, command: WitnessChange) -> None:
+        catalog = command.catalog
+        record: records.Record
+        if command.deleted_copy:
+            record = records.TenantDeleted(command.deleted_copy, is_remote=True, catalog=catalog)
+        else:  # Repeating the fence changes only the stored revision.
+            boot_id = catalog.boot_id
+            record = records.CatalogBootFenced(catalog.identity, boot_id, boot_id, catalog=catalog)
+        await self._primary.commit(record)
 
     async def set_suspended(self, command: SetSuspended) -> None:
         self._primary.set_suspension(command.reason, command.catalog.revision)

@@ -115,9 +115,11 @@ class Primary:
 
     def get_copy_status(self, copy: CopyId) -> CopyStatus:
         entry, report = self.state.copies.get(copy), self.build_report()
-        status = (
-            CopyStatus(entry.role, report, entry.is_deferred) if entry else CopyStatus(None, report)
-        )
+        if entry:
+            status = CopyStatus(entry.role, report, entry.is_deferred)
+        else:
+            is_deleted = self.state.deleted_epochs.get(copy.tenant) == copy.epoch
+            status = CopyStatus(None, report, is_deleted=is_deleted)
         if (handoff := self.state.handoffs.get(copy.tenant)) and handoff.time:
             return replace(status, last_handoff=(handoff.epoch, handoff.time))
         return status

@@ -376,11 +376,21 @@ class DeferralsEnded(BaseRecord, frozen=True):
 
 
 class TenantDeleted(DeletionStarted, frozen=True):
+    is_remote: bool = False  # The copy was active on another server, and this one is a witness.
+
     def get_deletable_roles(self) -> tuple[CopyRole, ...]:
         return (CopyRole.CREATING, CopyRole.ACTIVE, CopyRole.FENCED)
 
+    def check(self, state: LedgerState) -> None:
+        if not self.is_remote:
+            super().check(state)
+        elif state.deleted_epochs.get(self.copy.tenant, 0) >= self.copy.epoch:
+            raise AlreadyAppliedError(f"the deletion of copy {self.copy} is recorded")
+        elif self.copy in state.copies:
+            raise StaleEpochError(f"copy {self.copy} is on this server")
+
     def apply(self, state: LedgerState) -> None:
-        if state.get_role(self.copy) is CopyRole.ACTIVE:
+        if self.is_remote or state.get_role(self.copy) is CopyRole.ACTIVE:
             state.deleted_epochs[self.copy.tenant] = self.copy.epoch
         super().apply(state)
 

@@ -129,6 +129,9 @@ def _lacks_generation(
     if DRIVERS[server.driver].agent_count is None:
         return reported.generation > generation
     # An agent also starts generations while the control plane is down.
+    capacity = transaction.get(CAPACITIES[server.name]) or CapacityRecord()
+    if capacity.committed.generation >= reported.generation and not capacity.tenant_count:
+        return False  # The catalog has a usage report of that generation.
     is_confirmed = generation > 0 and server.confirmed_boot_id == transaction.boot_id
     return not is_confirmed and reported.generation % GENERATIONS_PER_TIMELINE > generation
 

@@ -61,6 +61,7 @@ class CopyStatus(Struct, frozen=True):
     report: UsageReport
     is_deferred: bool = False  # as in `CopyEntry`
     last_handoff: tuple[int, float] | None = None  # the tenant's from this server: epoch and time
+    is_deleted: bool = False  # `DeleteTenant` found the copy active
 
 
 class ExportState(StrEnum):
@@ -187,6 +188,12 @@ class KeepCopy(Command[None], frozen=True):
     """Mark a retired or prepared copy with `CopyEntry.is_kept`. Any other copy is unchanged."""
 
     copy: CopyId
+
+
+class WitnessChange(Command[None], frozen=True):
+    """Store `catalog`, and that another server has deleted its tenant's live `deleted_copy`."""
+
+    deleted_copy: CopyId | None
 
 
 class SetSuspended(Command[None], frozen=True):

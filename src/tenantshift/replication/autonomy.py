@@ -42,8 +42,11 @@ class Autonomy:
         self._sequence = 0
 
     def build_notice(self) -> AutonomyNotice:
-        granted = self._group.configuration if self.stage is AutonomyStage.GRANTED else None
-        return AutonomyNotice(self._sequence, self._group.revoked_order, granted)
+        group = self._group
+        granted = group.configuration if self.stage is AutonomyStage.GRANTED else None
+        return AutonomyNotice(
+            self._sequence, group.revoked_order, granted, group.has_accepted_rollback()
+        )
 
     def is_withdrawn_from(self, link: StandbyLink) -> bool:
         is_informed = link.confirmed_notice_sequence == self._sequence

@@ -158,6 +158,8 @@ class Election:
 
     def _list_self_promotion_candidates(self, reports: dict[str, ProbeReply]) -> list[str]:
         """Return no member if the catalog should decide."""
+        if any(report.has_accepted_rollback for report in reports.values()):
+            return []  # Only the catalog's reply tells the winner to check its ledger.
         group, logs = self._group, [report.log for report in reports.values()]
         is_reachable = group.is_control_plane_reachable() and not self._has_request_failed
         may_skip_catalog = len(group.members) > 1 and (group.is_autonomous or not is_reachable)

@@ -36,6 +36,8 @@ class ReplicaGroup:
     revoked_order: ConfigurationOrder = EMPTY_ORDER  # The catalog's earlier confirmations are void.
     is_autonomous: bool = False  # This member may take part in an election without the catalog.
     is_always_autonomous: bool = False  # As a primary, it keeps the members so without an outage.
+    has_accepted_rollback: Callable[[], bool] = lambda: False  # Only the catalog may then promote.
+    follows_accepted_rollback: bool = False  # `has_accepted_rollback` of a standby's last primary
 
     def get_peer_names(self) -> list[str]:
         return [name for name in self.members if name != self.own.name]

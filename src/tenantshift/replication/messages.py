@@ -36,6 +36,7 @@ class AutonomyNotice(Struct, frozen=True, array_like=True, gc=False):
     sequence: int  # orders the notices of one generation
     revoked_order: ConfigurationOrder
     granted: ReplicaConfiguration | None  # the primary's, while the members are autonomous
+    has_accepted_rollback: bool = False  # as in `ReplicaGroup`
 
 
 class PrimaryState(Struct, frozen=True, array_like=True, gc=False):
@@ -115,6 +116,7 @@ class ProbeReply(Struct, frozen=True):
     log: LogSummary
     fenced_generation: int
     addresses: dict[str, str]  # of the members, for one that cannot reach an orchestrator
+    has_accepted_rollback: bool = False  # according to the catalog, or to its last primary
 
 
 class WatchPrimary(Request[None], frozen=True):

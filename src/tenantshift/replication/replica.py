@@ -190,6 +190,7 @@ class Replica:
         logger.info("promoted", generation=generation, unresponsive=self._election.suspects)
         standby.apply_event(SyncEvent.LOG_MATCHED)
         self.group.is_autonomous = is_self_promoted
+        self.group.follows_accepted_rollback = False
         if is_self_promoted:  # Autonomy that is withdrawn needs every member to be granted again.
             self._presume_outage()
         self._primary = LogPrimary(
@@ -295,4 +296,6 @@ class Replica:
             log=self._standby.summarize_log(),
             fenced_generation=self._log.fenced_generation,
             addresses=self.group.addresses,
+            has_accepted_rollback=self.group.has_accepted_rollback()
+            or self.group.follows_accepted_rollback,
         )

@@ -266,6 +266,7 @@ class Standby:
         if (key := (primary.generation, notice.sequence)) >= self._notice_key:
             is_current = primary.recipient_boot_id == self._boot_id
             self._notice_key, group.is_autonomous = key, is_current and notice.granted is not None
+            group.follows_accepted_rollback = notice.has_accepted_rollback
             if notice.granted is not None:
                 group.observe_configuration(notice.granted)
 

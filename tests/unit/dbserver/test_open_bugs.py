@@ -1,7 +1,6 @@
 """Known issues of the stand-in server. The README lists them."""
 
 import asyncio
-import errno
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +9,6 @@ from tenantshift.dbserver.jobs.messages import ReadTables
 from tenantshift.dbserver.tables.index import TableIndex
 from tenantshift.protocol import commands
 from tenantshift.protocol.commands import ExportState
-from tenantshift.protocol.errors import UnavailableError
 from tests.unit.dbserver.storage_harness import (
     CORRUPTIONS,
     FIRST_COPY,
@@ -29,21 +27,6 @@ async def test_tenant_with_a_damaged_table_can_leave_a_single_member(create_serv
     await target.send(commands.StartImport, move)
     status = await source.send(commands.RunExport, move, TIMEOUT_SECONDS)
     assert status.state is ExportState.HANDED_OFF
-
-
-@pytest.mark.xfail(reason="core-11", strict=True, raises=AssertionError)
-async def test_audit_names_an_unreadable_table_of_a_single_member(create_server, monkeypatch):
-    server = await create_server()
-    await server.create_tenant(table_count=1, size_bytes=100)
-
-    def fail_read(*arguments, **options):
-        raise OSError(errno.EIO, "unreadable sector")
-
-    monkeypatch.setattr(server.primary.engine._disk, "_read_range", fail_read)
-    with pytest.raises(UnavailableError):
-        await server.get_value("seed-0", b"0")
-    (scan,) = (await server.send(commands.GetInventory, scan_disks=True)).disks
-    assert scan.problems
 
 
 @pytest.mark.xfail(reason="evicted-indexes", strict=True, raises=AssertionError)

@@ -201,6 +201,25 @@ async def test_unreadable_sector_is_repaired(create_server, monkeypatch, reader)
     assert len(await server.get_value("seed-0", b"0")) == 100
 
 
+async def test_audit_names_an_unreadable_table_of_a_single_member(create_server, monkeypatch):
+    server = await create_server()
+    await server.create_tenant(table_count=1, size_bytes=100)
+
+    def fail_read(*arguments, **options):
+        raise OSError(errno.EIO, "unreadable sector")
+
+    monkeypatch.setattr(server.primary.engine._disk, "_read_range", fail_read)
+    with pytest.raises(UnavailableError):
+        await server.get_value("seed-0", b"0")
+    (scan,) = (await server.send(commands.GetInventory, scan_disks=True)).disks
+    assert scan.problems
+    assert "seed-0" in scan.problems[0]
+
+    monkeypatch.undo()
+    (scan,) = (await server.send(commands.GetInventory, scan_disks=True)).disks
+    assert not scan.problems
+
+
 @pytest.mark.parametrize("is_out_of_sync", [True, False])
 async def test_only_a_member_outside_in_sync_discards_changes(
     create_server, network, tmp_path, is_out_of_sync

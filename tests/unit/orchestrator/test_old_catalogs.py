@@ -55,9 +55,11 @@ async def test_disk_from_before_a_recovery_does_not_overwrite_the_catalog(region
 @simulate
 async def test_old_catalog_confirms_no_creation_or_move(region):
     snapshot = region.fleet.catalog.snapshot_disk()
+    region.kill("db-1", "db-2")  # A witness of the deletion would start a recovery.
     await region.call("tenants.delete_tenant", "t3")
     region.kill("db-0")
     region.restart_catalog(snapshot)
+    region.start("db-1", "db-2")
     await region.wait_for_server("db-1", healthy=True)
     await asyncio.sleep(5)
     with pytest.raises(UnavailableError, match="db-0 has not confirmed"):

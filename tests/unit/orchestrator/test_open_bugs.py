@@ -4,11 +4,9 @@ import asyncio
 
 import pytest
 
-from tenantshift.protocol import admin
 from tenantshift.protocol.errors import TenantshiftError
 from tests.simulation.disk import VirtualDisk
 from tests.unit.orchestrator.region import simulate
-from tests.unit.orchestrator.test_old_disks import get_roles, replace_disk
 from tests.unit.orchestrator.test_recovery import declare_lost
 
 
@@ -36,21 +34,6 @@ async def test_server_that_is_declared_lost_while_it_runs_acknowledges_no_write(
     assert await count_acknowledged_writes(region) == 0
 
 
-@pytest.mark.xfail(reason="recovery-2", strict=True, raises=AssertionError)
-@simulate
-async def test_deleted_tenant_does_not_return_with_an_old_catalog_and_an_old_disk(region):
-    await asyncio.sleep(3)
-    catalog_snapshot = region.fleet.catalog.snapshot_disk()
-    snapshot = region.get_nodes("db-0")[0].snapshot_disk()
-    await region.call("tenants.delete_tenant", "t3")
-    region.kill("orchestrator")
-    region.restart_catalog(catalog_snapshot)
-    replace_disk(region, "db-0", snapshot)
-    region.start("orchestrator")
-    await asyncio.sleep(30)
-    assert "t3" not in await region.list_routes()
-
-
 @pytest.mark.xfail(reason="journal 21", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("replica_count", [3])
 @simulate
@@ -60,36 +43,6 @@ async def test_server_serves_if_a_standby_fails_with_the_catalog(region, replica
     region.kill("catalog", standby.name)
     await asyncio.sleep(60)
     assert await count_acknowledged_writes(region) > 0
-
-
-@pytest.mark.xfail(reason="journal 39", strict=True, raises=AssertionError)
-@simulate
-async def test_retired_copy_of_a_deleted_tenant_does_not_block_a_drain(region):
-    """The rebuild of db-1 and the loss of the catalog erase both records of the deletion."""
-    await region.kill_during_move("server.after_import_activated", "db-0")
-    await region.wait_for_tenant("t0", server="db-1")
-    await region.call("tenants.delete_tenant", "t0")
-    await region.call("operations.submit_operation", "rebuild", admin.RebuildSpec(servers=["db-1"]))
-    await region.wait_for_server("db-1", healthy=True, incarnation=2, state="active")
-    region.restart_catalog(None)
-    region.start("db-0")
-    await region.wait_for_recovery()
-    await region.call("operations.submit_operation", "drain", admin.DrainSpec(servers=["db-0"]))
-    await asyncio.sleep(60)
-    assert get_roles(region, "db-0") == {}
-
-
-@pytest.mark.xfail(reason="history-10", raises=AssertionError)
-@simulate
-async def test_pause_outlasts_a_catalog_rollback_before_the_next_heartbeat(region):
-    await asyncio.sleep(3)
-    snapshot = region.fleet.catalog.snapshot_disk()
-    await region.call("region_admin.update_region", admin.RegionUpdate(moves_paused=True))
-    region.kill("orchestrator")
-    region.restart_catalog(snapshot)
-    region.start("orchestrator")
-    await asyncio.sleep(30)
-    assert (await region.wait_for("region_admin.get_region")).moves_paused_reason
 
 
 @pytest.mark.xfail(reason="journal 28")

@@ -193,6 +193,19 @@ def test_erased_postgres_server_is_refused_only_if_the_catalog_may_lack_its_tena
     assert server.incarnation == expected_incarnation
 
 
+@pytest.mark.parametrize(("tenant_count", "expected_incarnation"), [(0, 2), (1, 1)])
+def test_erased_postgres_server_is_accepted_if_its_last_generation_reported_no_tenant(
+    tenant_count, expected_incarnation
+):
+    transaction = create_transaction(
+        placement_count=0, committed=LogPosition(5, 90), tenant_count=tenant_count
+    )
+    server = replace(transaction.get(SERVERS["db"]), driver=DriverName.POSTGRES)
+    transaction.put(SERVERS["db"], replace(server, confirmed_boot_id="earlier"))
+    server, _ = request_promotion(transaction, LogPosition(5, 100), log_end=EMPTY_LOG_POSITION)
+    assert server.incarnation == expected_incarnation
+
+
 @pytest.mark.xfail(reason="upgrade-3", strict=True, raises=AssertionError)
 def test_erased_postgres_server_is_accepted_after_an_unrecorded_takeover_and_a_catalog_restart():
     """An old catalog has the same records, so a fix needs further evidence."""

@@ -44,6 +44,7 @@ class TenantCopy:
         "latest_changes",
         "revived_from",
         "summary",
+        "unreadable_files",
     )
 
     def __init__(self, stored: StoredCopy) -> None:
@@ -52,6 +53,7 @@ class TenantCopy:
         self.file_summary = stored.file_summary  # of a manifest known to be durable here
         self.revived_from = stored.revived_from  # whose directory this copy takes over
         self.corrupt_files: tuple[str, ...] = ()
+        self.unreadable_files: tuple[str, ...] = ()  # had an I/O error, which may be temporary
         self.changes: list[RowChange] = []  # without a gap, ending at `summary.lsn`
         self.latest_changes: dict[str, dict[bytes, RowChange]] = {}  # by table and key
         self.change_bytes = 0

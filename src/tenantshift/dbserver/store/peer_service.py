@@ -1,6 +1,7 @@
 """The requests about files that every member answers, whether or not it is the primary."""
 
 import asyncio
+import contextlib
 
 from msgspec import Struct
 
@@ -21,6 +22,7 @@ from tenantshift.dbserver.tables.manifest import (
     read_manifest,
 )
 from tenantshift.protocol.commands import DiskScan
+from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.network import Dispatcher, Request
 from tenantshift.protocol.types import CopyId
 
@@ -132,6 +134,7 @@ class PeerService:
             f"copy {copy.id} lacks {', '.join(copy.corrupt_files) or 'its latest files'}"
             for copy in self._store.incomplete_copies.values()
         ]
+        problems += await self._describe_unreadable_files()
         for name in self._disk.list_directory(TENANTS_DIRECTORY):
             await asyncio.sleep(0)
             copy_id = parse_copy_directory_name(name)
@@ -150,6 +153,28 @@ class PeerService:
                 expected = copy.summary.footprint.file_count
                 problems.append(f"copy {copy_id} has {inode_count} inodes, expected {expected}")
         return DiskScan(self._member, file_count, copies, problems)
+
+    async def _describe_unreadable_files(self) -> list[str]:
+        """Read each file that had an I/O error again, and forget those that are readable now."""
+        copies = [copy for copy in self._store.copies.values() if copy.unreadable_files]
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(POLL_SECONDS):
+                for copy in copies:
+                    for name in copy.unreadable_files:
+                        await self._retry_file(copy, name)
+        return [
+            f"copy {copy.id} has I/O errors in {', '.join(copy.unreadable_files)}"
+            for copy in copies
+            if copy.unreadable_files
+        ]
+
+    async def _retry_file(self, copy: TenantCopy, name: str) -> None:
+        with contextlib.suppress(UnavailableError, CorruptDataError):
+            if name == MANIFEST_NAME:
+                self._read_encoded_manifest(copy)
+            else:
+                await self._cache.verify_table(copy, name)
+            copy.unreadable_files = tuple(other for other in copy.unreadable_files if other != name)
 
     def _is_miscounted(self, copy: TenantCopy, inode_count: int) -> bool:
         minimum = copy.file_summary.table_count + 1 + (copy.file_summary.lsn > 0)

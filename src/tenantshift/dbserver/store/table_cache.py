@@ -262,11 +262,13 @@ class TableCache:
         if self._store.copies.get(copy.id) is not copy:  # A request has outlasted its deletion.
             return UnavailableError(f"copy {copy.id} has left this server")
         logger.error("file_unreadable", copy=str(copy.id), file=name, error=str(error))
-        # Without another member, a read error marks nothing, because it may be temporary.
+        # Without another member, a read error blocks no later read, because it may be temporary.
         has_peers = self._log.get_primary() or self._log.get_required_peers()
         is_unreadable = isinstance(error, OSError) and error.errno in _DAMAGE_ERROR_NUMBERS
         if isinstance(error, CorruptDataError) or (is_unreadable and has_peers):
             self._store.mark_corrupt(copy, name)
+        elif is_unreadable and name not in copy.unreadable_files:
+            copy.unreadable_files += (name,)
         return UnavailableError(f"cannot read file {name} of copy {copy.id}: {error}")
 
 

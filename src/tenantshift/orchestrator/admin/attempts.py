@@ -15,6 +15,7 @@ from tenantshift.catalog.records import Record
 from tenantshift.catalog.tables import Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.witnesses import store_change_evidence
 from tenantshift.protocol.admin import RequestAttempt
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 
@@ -43,7 +44,7 @@ class RequestFence:
 
         That is when `check_client` raises, when a later `attempt` has arrived, or when another
         orchestrator took a request while this one, which read its own at the leases'
-        `renewal_count`, was paused or cut off.
+        `renewal_count`, was paused or cut off. After a successful block, a server stores evidence.
         """
 
         def check_request(transaction: RecordTransaction) -> None:
@@ -67,6 +68,7 @@ class RequestFence:
         with guard_transactions([_LAST_REQUEST, _LATEST_ATTEMPTS], check_request):
             await self._core.catalog.transact([], record_request)
             yield
+        await store_change_evidence(self._core)
 
     def _observe_request(self, _: str, __: object, request: _LastRequest | None) -> None:
         if request and request.orchestrator != self._core.settings.name:

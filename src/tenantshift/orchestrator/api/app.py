@@ -66,13 +66,14 @@ async def serve_admin_api(
     async with contextlib.AsyncExitStack() as stack:
         connector = aiohttp.TCPConnector(ssl=process.client_tls or True)
         fleet_http = await stack.enter_async_context(aiohttp.ClientSession(connector=connector))
-        other_urls = {r: urls for r, urls in settings.region_urls.items() if r != settings.region}
         context = AdminContext(
             region=settings.region,
             region_urls=settings.region_urls,
             store=store,
             get_services=get_services,
-            other_regions=OtherRegions(other_urls, fleet_http, process.get_credentials),
+            other_regions=OtherRegions(
+                settings.region, settings.region_urls, fleet_http, process.get_credentials
+            ),
         )
         runner = web.AppRunner(
             _build_application(context, process, fleet_http),

@@ -18,6 +18,7 @@ from tenantshift.catalog.store import CatalogRestartedError, ConflictError
 from tenantshift.orchestrator.api.authorization import authorize_request
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.event_log import record_event
+from tenantshift.orchestrator.api.other_regions import CALLER_HEADER
 from tenantshift.orchestrator.api.routes import HttpRoute
 from tenantshift.protocol.admin import (
     ACCESS_HEADER,
@@ -118,6 +119,8 @@ async def dispatch_request(
     request: web.Request,
 ) -> web.Response:
     token = authorize_request(request, get_credentials(), is_read_only=route.is_read_only)
+    if caller := request.headers.get(CALLER_HEADER):
+        context.other_regions.observe_caller(caller)
     services = None if route.is_read_only else context.get_services()
     # Reading the body can take long, and a lapse during that time also delays the request.
     renewal_count = services.core.leases.renewal_count if services else 0

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hmac
 import random
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
@@ -14,24 +15,42 @@ from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.protocol.admin import MAX_BATCH_SIZE, TenantSelection
 from tenantshift.protocol.errors import RefusedError, UnavailableError
-from tenantshift.runtime.credentials import Credentials
+from tenantshift.runtime.credentials import Credentials, contains_token
 
 LOOKUP_TIMEOUT = aiohttp.ClientTimeout(total=3)
 RESERVATION_TIMEOUT_SECONDS = 20.0
 MAX_RETRY_DELAY_SECONDS = 1.0
+CALLER_HEADER = "Tenantshift-Calling-Region"
+"""A signature, a space, and the JSON of the caller's region with its orchestrators' URLs."""
+
+
+def _sign_announcement(cluster_token: str, announcement: str) -> str:
+    message = announcement.encode(errors="replace")
+    return hmac.digest(cluster_token.encode(), message, "sha256").hex()
 
 
 class OtherRegions:
     def __init__(
         self,
+        region: str,
         region_urls: Mapping[str, Sequence[str]],
         http: aiohttp.ClientSession,
         get_credentials: Callable[[], Credentials],
     ) -> None:
-        self._region_urls = region_urls
+        self._configured_urls = {name: urls for name, urls in region_urls.items() if name != region}
+        self._region_urls = dict(self._configured_urls)
+        self._announcement = msgspec.json.encode((region, region_urls.get(region, ()))).decode()
         self._http = http
         self._get_credentials = get_credentials
         self._reservations: Counter[str] = Counter()
+
+    def observe_caller(self, header: str) -> None:
+        """Learn of a region that was added after this process started, before it takes a name."""
+        signature, _, announcement = header.partition(" ")
+        tokens = self._get_credentials().cluster_tokens
+        if contains_token((_sign_announcement(token, announcement) for token in tokens), signature):
+            region, urls = msgspec.json.decode(announcement, type=tuple[str, list[str]])
+            self._region_urls[region] = sorted({*self._configured_urls.get(region, ()), *urls})
 
     def list_reserved_names(self, names: Sequence[str]) -> list[str]:
         return [name for name in names if name in self._reservations]
@@ -65,8 +84,9 @@ class OtherRegions:
         regions: dict[str, str] = {}
         for batch in split_batches(names, MAX_BATCH_SIZE):
             body = msgspec.json.encode(TenantSelection(tenants=list(batch)))
-            replies = await gather_all(self._query_region(r, body) for r in self._region_urls)
-            for region, used_names in zip(self._region_urls, replies, strict=True):
+            queried = list(self._region_urls)
+            replies = await gather_all(self._query_region(region, body) for region in queried)
+            for region, used_names in zip(queried, replies, strict=True):
                 regions |= dict.fromkeys(used_names, region)
         return regions
 
@@ -78,7 +98,12 @@ class OtherRegions:
         return [name for names in replies for name in names or ()]
 
     async def _query_url(self, url: str, body: bytes) -> list[str] | None:
-        headers = {"Authorization": f"Bearer {self._get_credentials().read_only_tokens[0]}"}
+        credentials = self._get_credentials()
+        signature = _sign_announcement(credentials.cluster_tokens[0], self._announcement)
+        headers = {
+            "Authorization": f"Bearer {credentials.read_only_tokens[0]}",
+            CALLER_HEADER: f"{signature} {self._announcement}",
+        }
         with contextlib.suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
             async with self._http.post(
                 f"{url}/v1/used-tenant-names", data=body, headers=headers, timeout=LOOKUP_TIMEOUT

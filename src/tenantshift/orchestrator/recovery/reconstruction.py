@@ -92,6 +92,7 @@ class Reconstruction:
                 self._inactive[server, entry.copy] = entry
 
     def resolve_copies(self) -> None:
+        self._remove_deleted_locations()
         for (name, _), entry in self._inactive.items():
             if entry.role is CopyRole.CREATING:
                 self._discard_creation(self._servers[name], entry)
@@ -176,6 +177,12 @@ class Reconstruction:
         if other := self._locations.get(tenant):
             self._servers_to_repair.add(min(location, other).server)
         self._locations[tenant] = max(location, self._locations.get(tenant, location))
+
+    def _remove_deleted_locations(self) -> None:
+        """An old disk can have an active copy of a deleted tenant. The repair fences it."""
+        for tenant, epoch in self._deleted_epochs.items():
+            if tenant in self._locations and self._locations[tenant].epoch <= epoch:
+                self._servers_to_repair.add(self._locations.pop(tenant).server)
 
     def _is_lost(self, server: str) -> bool:
         return server in self._servers and server not in self._inventories

@@ -12,6 +12,7 @@ from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status
 from tenantshift.orchestrator.recovery.tenant_repair import build_deletion
 from tenantshift.orchestrator.role_lookup import offer_roles
+from tenantshift.orchestrator.witnesses import store_deletion_evidence
 from tenantshift.protocol.commands import CreateTenants
 from tenantshift.protocol.errors import RefusedError, StaleEpochError
 from tenantshift.protocol.failpoints import reach_failpoint
@@ -111,6 +112,8 @@ async def _delete_copy(
             status = await fetch_copy_status(core, record.server, copy)
         role = status.role
         if status.role is None:
+            if status.is_deleted and not keep_data:
+                await store_deletion_evidence(core, record.server, copy)
             return status.report
         if keep_data and role in _UNRELEASABLE_ROLES:
             raise _UnreleasableCopyError(f"copy {copy} on server {record.server} is {role}")

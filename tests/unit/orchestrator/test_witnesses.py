@@ -1,0 +1,127 @@
+"""Servers store evidence of a change before it is acknowledged."""
+
+import asyncio
+import operator
+
+import pytest
+
+from tenantshift.orchestrator.recovery.unexpected_copies import revive_unexpected_copy
+from tenantshift.protocol import admin
+from tenantshift.protocol.errors import OutcomeUnknownError
+from tenantshift.protocol.types import CopyId
+from tests.unit.orchestrator.region import simulate
+from tests.unit.orchestrator.test_old_disks import get_roles, replace_disk, wait_for_problems
+
+
+async def send_request(region, method_path, *arguments, after_change=lambda: None):
+    """Like `Region.call`, within the fence of the admin API."""
+
+    async def run_request(api):
+        count = api.core.leases.renewal_count
+        async with api.request_fence.guard_request(admin.RequestAttempt(), count, lambda: None):
+            await operator.attrgetter(method_path)(api)(*arguments)
+            after_change()
+
+    await region.fleet.call_admin(run_request)
+
+
+@simulate
+async def test_pause_outlasts_a_catalog_rollback_before_the_next_heartbeat(region):
+    await asyncio.sleep(3)
+    snapshot = region.fleet.catalog.snapshot_disk()
+    await region.call("region_admin.update_region", admin.RegionUpdate(moves_paused=True))
+    region.kill("orchestrator")
+    region.restart_catalog(snapshot)
+    region.start("orchestrator")
+    await asyncio.sleep(30)
+    assert (await region.wait_for("region_admin.get_region")).moves_paused_reason
+
+
+@simulate
+async def test_deleted_tenant_does_not_return_with_an_old_catalog_and_an_old_disk(region):
+    await asyncio.sleep(3)
+    catalog_snapshot = region.fleet.catalog.snapshot_disk()
+    snapshot = region.get_nodes("db-0")[0].snapshot_disk()
+    await region.call("tenants.delete_tenant", "t3")
+    region.kill("orchestrator")
+    region.restart_catalog(catalog_snapshot)
+    replace_disk(region, "db-0", snapshot)
+    region.start("orchestrator")
+    await asyncio.sleep(30)
+    assert "t3" not in await region.list_routes()
+
+
+@simulate
+async def test_retired_copy_of_a_deleted_tenant_does_not_block_a_drain(region):
+    """The rebuild of db-1 and the loss of the catalog erase both records of the deletion."""
+    await region.kill_during_move("server.after_import_activated", "db-0")
+    await region.wait_for_tenant("t0", server="db-1")
+    await region.call("tenants.delete_tenant", "t0")
+    await region.call("operations.submit_operation", "rebuild", admin.RebuildSpec(servers=["db-1"]))
+    await region.wait_for_server("db-1", healthy=True, incarnation=2, state="active")
+    region.restart_catalog(None)
+    region.start("db-0")
+    await region.wait_for_recovery()
+    await region.call("operations.submit_operation", "drain", admin.DrainSpec(servers=["db-0"]))
+    await asyncio.sleep(60)
+    assert get_roles(region, "db-0") == {}
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        ("servers.cordon_servers", ["db-2"]),
+        ("servers.update_server", "db-2", admin.ServerUpdate(set_labels={"tier": "gold"})),
+        ("tenants.update_tenant", "t2", admin.TenantUpdate(pinned=True)),
+        ("operations.submit_operation", "op", admin.MoveSpec(tenant="t2", target="db-1")),
+    ],
+    ids=operator.itemgetter(0),
+)
+@simulate
+async def test_rollback_is_detected_although_the_changed_server_is_down(region, change):
+    await asyncio.sleep(3)
+    snapshot = region.fleet.catalog.snapshot_disk()
+    region.kill("db-2")
+    await send_request(region, *change)
+    region.kill("orchestrator")
+    region.restart_catalog(snapshot)
+    region.start("orchestrator", "db-2")
+    await region.wait_for_recovery()
+
+
+@simulate
+async def test_change_that_the_catalog_has_lost_is_not_acknowledged(region):
+    snapshot = region.fleet.catalog.snapshot_disk()
+    with pytest.raises(OutcomeUnknownError):
+        await send_request(
+            region,
+            "servers.cordon_servers",
+            ["db-2"],
+            after_change=lambda: region.restart_catalog(snapshot),
+        )
+
+
+@simulate
+async def test_change_succeeds_while_no_server_answers(region):
+    for node in region.get_nodes("db-"):
+        node.process.pause()
+    await send_request(region, "region_admin.update_region", admin.RegionUpdate(moves_paused=True))
+
+
+@simulate
+async def test_restored_copy_of_a_deleted_tenant_is_kept_and_can_be_revived(region):
+    await region.write_value()
+    snapshot = region.get_nodes("db-0")[0].snapshot_disk()
+    await region.call("tenants.delete_tenant", "t0")
+    region.kill("orchestrator", "app")
+    region.restart_catalog(None)
+    replace_disk(region, "db-0", snapshot)
+    region.start("orchestrator", "app")
+    await region.wait_for_recovery()
+
+    await wait_for_problems(region, ("kept_copy", "t0"))
+    await region.call_with_core(revive_unexpected_copy, "db-0", CopyId("t0", 1))
+    region.restart_catalog(None)
+    await region.wait_for_recovery()
+    await region.wait_for_tenant("t0", server="db-0")
+    await region.check_value()
