@@ -145,7 +145,6 @@ def test_database_stays_released_after_a_catalog_rollback(
     assert read_database_access(source).get("released")
 
 
-@pytest.mark.xfail(reason="runbook-7", strict=True, raises=TimeoutError)
 def test_rebuilt_catalog_fences_the_departed_tenant(instances, create_cluster):
     source, _ = instances
     take_backup(source)
@@ -157,4 +156,33 @@ def test_rebuilt_catalog_fences_the_departed_tenant(instances, create_cluster):
 
     restore_backup(source)
 
-    wait_until(lambda: not read_database_access(source).get("Departed"), "it is fenced", 20)
+    wait_until(lambda: not read_database_access(source).get("Departed"), "it is fenced")
+
+
+def test_rebuilt_catalog_waits_for_the_tenants_server_and_spares_a_released_database(
+    instances, create_cluster
+):
+    source, _ = instances
+    take_backup(source)
+    cluster = move_adopted_tenant(create_cluster, instances)
+    for server in ("db-0", "db-1"):
+        cluster.run_json("move", "departed", f"--to={server}")
+    cluster.run_json("tenant", "adopt", "--server=db-0", "released")
+    cluster.run_json("tenant", "release", "released", "--yes")
+    cluster.run_json("tenant", "create", "released", "--server=db-1")
+    cluster.stop()
+    cluster.get_processes("catalog")[0].wipe_disk()
+    cluster.start()
+    wait_for_recovery(cluster, 2)
+    for agent in cluster.get_processes(server="db-1"):
+        agent.kill()
+
+    restore_backup(source)
+
+    text = "may be an old copy of tenant"
+    wait_until(lambda: text in cluster.run_command("status").stdout, text)
+    cluster.start()
+    expected = {"departed.1.old": False, "released": True, "resident": True}
+    wait_until(lambda: read_database_access(source) == expected, "only `Departed` is fenced")
+    wait_until(lambda: text not in cluster.run_command("status").stdout, "the pass has ended")
+    assert read_database_access(source) == expected

@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from tenantshift.verification.polling import wait_until
 from tests.postgres.replicated_server import COUNT_QUERY, create_server, execute_when_available
 from tests.postgres.support import (
     connect_to_server,
@@ -20,7 +19,6 @@ from tests.postgres.support import (
 )
 from tests.postgres.test_cancellation import cancel_unreplicated_commit, open_client
 from tests.postgres.test_reinstallation import create_unlogged_row
-from tests.postgres.test_unknown_handoffs import kill_processes, list_agents
 
 
 @pytest.mark.xfail(reason="docs 17", strict=True, raises=AssertionError)
@@ -87,17 +85,6 @@ def test_tenant_keeps_its_name_if_the_target_gets_a_namesake_during_the_handoff(
     move.assert_ends_in("succeeded")
     with connect_to_tenant(cluster, tenant) as client:
         assert fetch_value(client, "SELECT current_database()") == tenant
-
-
-@pytest.mark.extended
-@pytest.mark.xfail(reason="ledger-3", raises=AssertionError)
-def test_api_cannot_declare_a_running_server_without_agents_lost(create_cluster):
-    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
-    kill_processes(*list_agents(cluster, "db-0"))
-    wait_until(lambda: not cluster.get_servers()["db-0"]["healthy"], "db-0 is unhealthy")
-    endpoints = cluster.get_endpoints()
-    remote = ("--api-url", endpoints.orchestrator_urls[0], "--token", endpoints.admin_token)
-    assert cluster.run_command("server", "declare-lost", "db-0", "--yes", *remote).returncode == 1
 
 
 @pytest.mark.extended

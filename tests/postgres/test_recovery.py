@@ -111,6 +111,35 @@ def test_running_server_without_agents_cannot_be_declared_lost(cluster, conditio
     wait_until(lambda: cluster.run_command(*declaration).returncode == 0, "db-0 is declared lost")
 
 
+@pytest.mark.parametrize("remedy", ["stop", "erase"])
+def test_api_cannot_declare_a_running_server_without_agents_lost(cluster, remedy):
+    cluster.create_tenants("db-0", file_count=0)
+    agents = [cluster.get_process(f"db-0-{index}") for index in range(2)]
+    orchestrators = cluster.get_processes("orchestrator")  # They forget the heartbeats.
+    for process in (*agents, *orchestrators):
+        process.kill()
+    for process in orchestrators:
+        process.start()
+    endpoints = cluster.get_endpoints()
+    local = ("server", "declare-lost", "db-0", "--yes")
+    remote = (*local, "--api-url", endpoints.orchestrator_urls[0], "--token", endpoints.admin_token)
+
+    def is_refused():
+        result = cluster.run_command(*remote)
+        assert result.returncode != 0
+        return "still runs" in result.stderr
+
+    wait_until(is_refused, "an orchestrator finds the running server")
+
+    if remedy == "stop":
+        cluster.get_process("db-0-postgres-0").kill()
+    else:
+        with connect_to_server(cluster, "db-0") as connection:
+            connection.execute("DROP SCHEMA tenantshift CASCADE")
+    command = remote if remedy == "stop" else local
+    wait_until(lambda: cluster.run_command(*command).returncode == 0, "db-0 is declared lost")
+
+
 def test_handoff_waits_for_a_standby_outside_the_synchronous_quorum(create_cluster):
     postgres = {"parameters": {"wal_sender_timeout": "10min"}}
     servers = [{"name": "db-0", "replica_count": 3}, {"name": "db-1"}]

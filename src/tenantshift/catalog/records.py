@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from tenantshift.protocol.errors import FailureCause
-from tenantshift.protocol.membership import ReplicaConfiguration
+from tenantshift.protocol.membership import PostgresHosts, ReplicaConfiguration
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import (
     EMPTY_LOG_POSITION,
@@ -47,6 +47,7 @@ class ServerRecord(Record, frozen=True, kw_only=True):
     state_reason: str | None = None
     operation_id: str | None = None  # the operation that is draining or rebuilding the server
     member_addresses: dict[str, str] = {}  # RPC addresses; heartbeats may have newer ones
+    postgres_hosts: dict[str, PostgresHosts] = {}  # by member
 
     pending_limits: ServerLimits | None = None  # replace `limits` once the server accepts them
     needs_seal: bool = False  # a drained server has lost its seal with its disks

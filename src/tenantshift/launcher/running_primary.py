@@ -1,4 +1,4 @@
-"""Asks a PostgreSQL server itself whether it runs. An orchestrator reaches only its agents."""
+"""Asks a PostgreSQL server itself whether it runs. An orchestrator cannot log in."""
 
 import asyncio
 from typing import Any
@@ -19,17 +19,17 @@ from tenantshift.postgres.hosts import (
 from tenantshift.postgres.ledger_store import read_identity
 from tenantshift.postgres.settings import AgentSettings
 from tenantshift.protocol.admin import ServerView
-from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.errors import RefusedError, TenantshiftError
 from tenantshift.protocol.types import DriverName
 from tenantshift.runtime.credentials import read_credentials
 
 
-def describe_running_server(state: StateDirectory, server: ServerView) -> str | None:
-    """Return None if no instance answers, or the primary lacks this incarnation's ledger."""
+def refuse_running_server(state: StateDirectory, server: ServerView) -> bool:
+    """Return True if the primary lacks this incarnation's ledger, and False if none answers."""
     deployment = read_deployment(state)
     config = next((item for item in deployment.fleet.servers if item.name == server.name), None)
     if config is None or config.driver is not DriverName.POSTGRES:
-        return None
+        return False
     settings = build_postgres_server(Layout(deployment, state), config)[0].settings
     assert isinstance(settings, AgentSettings)
     password = read_credentials(state.credentials_file).passwords.get(settings.get_password_key())
@@ -38,8 +38,17 @@ def describe_running_server(state: StateDirectory, server: ServerView) -> str | 
         address = asyncio.run(_find_ledger(parameters, server))
     except TenantshiftError as error:
         status = pq.PGconn.ping(make_conninfo(**parameters).encode())  # It needs no login.
-        return f"still runs, and cannot be checked ({error})" if status == pq.Ping.OK else None
-    return address and f"still runs at {address}"
+        if status != pq.Ping.OK:
+            return False
+        finding = f"still runs, and cannot be checked ({error})"
+    else:
+        if address is None:
+            return True
+        finding = f"still runs at {address}"
+    raise RefusedError(
+        f"PostgreSQL of server {server.name} {finding}: start its agents with "
+        "`tenantshift up` and drain it, or stop it for good first"
+    )
 
 
 async def _find_ledger(parameters: dict[str, Any], server: ServerView) -> str | None:

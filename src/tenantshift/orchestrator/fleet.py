@@ -26,7 +26,7 @@ from tenantshift.catalog.servers import (
 from tenantshift.orchestrator.heartbeats import HeartbeatTable, get_heartbeat_timeout
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import UnavailableError
-from tenantshift.protocol.membership import AssignmentReply, ServerAssignment
+from tenantshift.protocol.membership import AssignmentReply, PostgresHosts, ServerAssignment
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import CatalogVersion, MovePhase, ServerEndpoint, ServerState
@@ -150,6 +150,11 @@ class FleetView:
             heartbeat.member: heartbeat.rpc_address for heartbeat in recent
         }
         return {member: addresses[member] for member in server.members if member in addresses}
+
+    def get_postgres_hosts(self, server: ServerRecord) -> dict[str, PostgresHosts]:
+        recent = self.heartbeats.get_recent_heartbeats(server.name)
+        hosts = server.postgres_hosts | {item.member: item.postgres_hosts for item in recent}
+        return {member: hosts[member] for member in server.members if hosts.get(member)}
 
     def get_endpoint(self, server: ServerRecord) -> ServerEndpoint:
         addresses = self.get_member_addresses(server)

@@ -61,7 +61,10 @@ class ServerMonitor:
                 await asyncio.sleep(FLUSH_INTERVAL_SECONDS)
 
     def _is_outdated(self, server: ServerRecord, heartbeat: Heartbeat) -> bool:
-        if server.member_addresses.get(heartbeat.member) != heartbeat.rpc_address:
+        if (
+            server.member_addresses.get(heartbeat.member) != heartbeat.rpc_address
+            or server.postgres_hosts.get(heartbeat.member, ()) != heartbeat.postgres_hosts
+        ):
             return heartbeat.member in server.members
         if heartbeat.report.usage is None:
             return False
@@ -92,8 +95,11 @@ class ServerMonitor:
     def _write_reported_state(self, transaction: RecordTransaction, name: str) -> None:
         """These are observations rather than decisions, so they change no version."""
         server, capacity = records = read_server(transaction, name)
-        if (addresses := self._fleet.get_member_addresses(server)) != server.member_addresses:
-            transaction.put(SERVERS[name], replace(server, member_addresses=addresses))
+        addresses = self._fleet.get_member_addresses(server)
+        hosts = self._fleet.get_postgres_hosts(server)
+        if (addresses, hosts) != (server.member_addresses, server.postgres_hosts):
+            reported = replace(server, member_addresses=addresses, postgres_hosts=hosts)
+            transaction.put(SERVERS[name], reported)
         heartbeat = self._fleet.heartbeats.get_primary_heartbeat(server)
         if heartbeat and (updated := apply_report(records, heartbeat.report.usage)) is not capacity:
             transaction.put(CAPACITIES[name], updated)

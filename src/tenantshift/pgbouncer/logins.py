@@ -11,8 +11,8 @@ from collections.abc import Mapping
 
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.poolers import LoginMethod
+from tenantshift.runtime.postgres_probe import SSL_REQUEST
 
-_SSL_REQUEST = struct.pack("!ii", 8, 80877103)
 _PROTOCOL_VERSION = 3 << 16
 _METHODS = {0: LoginMethod.NONE, 3: LoginMethod.CLEARTEXT, 5: LoginMethod.MD5, 10: LoginMethod.SASL}
 _AUTHORIZATION_ERROR_CLASS = b"28"
@@ -36,7 +36,7 @@ async def probe_login(
     reader, writer = await asyncio.open_connection(host, port)
     with contextlib.closing(writer):
         if tls_context:
-            writer.write(_SSL_REQUEST)
+            writer.write(SSL_REQUEST)
             if await reader.readexactly(1) == b"S":
                 await writer.start_tls(tls_context)
         fields = f"user\0{role}\0database\0{database}\0\0".encode()

@@ -30,6 +30,7 @@ from tenantshift.postgres.hosts import (
     PrimaryHost,
     build_connection_parameters,
     connect_to_primaries,
+    parse_hosts,
 )
 from tenantshift.postgres.import_names import restore_original_names
 from tenantshift.postgres.instance_marker import mark_instance, plan_instance_claim
@@ -165,6 +166,7 @@ class Agent:
             rpc_address=self._settings.rpc_address,
             http_address=self._settings.http_address,
             report=self.build_report(),
+            postgres_hosts=parse_hosts(self._settings.connection_string),
         )
 
     def _get_known_position(self) -> LogPosition:

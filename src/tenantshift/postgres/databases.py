@@ -8,12 +8,14 @@ import re
 import secrets
 from typing import NamedTuple
 
+import msgspec
+
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError, UnavailableError
-from tenantshift.protocol.postgres import CONSOLE_DATABASE
+from tenantshift.protocol.postgres import CONSOLE_DATABASE, DatabaseOrigin
 from tenantshift.protocol.types import CopyId
 
 TEMPLATE_PREFIX = "tenantshift_template_"
@@ -21,6 +23,10 @@ TEMPLATE_PATTERN = f"^{TEMPLATE_PREFIX}([0-9]+|spare|trial)_[0-9a-f]{{16,}}$"
 """The names that agents generate. Any other database with the prefix is unmanaged."""
 BUILT_IN_DATABASES = ("template0", "template1", "postgres")
 
+_ENTRY_COLUMNS = "tenant, epoch, name, original_name, types_epoch, origin"
+_IDENTITIES_QUERY = """
+SELECT datname, concat(system_identifier, '/', oid) FROM pg_database, pg_control_system()
+"""
 _IS_USER_DATABASE = f"""
 datname <> ALL(ARRAY{list(BUILT_IN_DATABASES)}::name[]) AND datname <> current_database()
 AND NOT (starts_with(datname, '{TEMPLATE_PREFIX}') AND datname ~ '{TEMPLATE_PATTERN}')
@@ -81,13 +87,19 @@ class DatabaseEntry(NamedTuple):
     name: str
     original_name: str
     types_epoch: int  # as in `DatabaseLocation`
+    origin: str = "null"  # a `DatabaseOrigin` as JSON
+
+    def decode_origin(self) -> DatabaseOrigin | None:
+        origin: DatabaseOrigin | None = msgspec.json.decode(self.origin, type=DatabaseOrigin | None)
+        return origin
 
     def build_upsert(self, copy: CopyId) -> str:
         values = ", ".join(quote_literal(str(value)) for value in (copy.tenant, copy.epoch, *self))
         return (
-            f"INSERT INTO tenantshift.databases VALUES ({values}) ON CONFLICT (tenant, epoch) "
+            f"INSERT INTO tenantshift.databases ({_ENTRY_COLUMNS}) VALUES ({values}) "
+            "ON CONFLICT (tenant, epoch) "
             "DO UPDATE SET name = excluded.name, original_name = excluded.original_name, "
-            "types_epoch = excluded.types_epoch"
+            "types_epoch = excluded.types_epoch, origin = excluded.origin"
         )
 
 
@@ -136,7 +148,7 @@ class DatabaseNames:
         self._entries: dict[CopyId, DatabaseEntry] = {}
 
     async def load(self) -> None:
-        query = "SELECT tenant, epoch, name, original_name, types_epoch FROM tenantshift.databases"
+        query = f"SELECT {_ENTRY_COLUMNS} FROM tenantshift.databases"
         for tenant, epoch, *entry in await self._server.fetch_rows(query):
             self._entries[CopyId(tenant, epoch)] = DatabaseEntry(*entry)
 
@@ -202,7 +214,7 @@ class DatabaseNames:
         """Commit the result, and then pass it to `apply_rename`."""
         entry = self.get_entry(copy)
         types_epoch = new_copy.epoch if new_copy else entry.types_epoch
-        new_entry = DatabaseEntry(new_name, entry.original_name, types_epoch)
+        new_entry = entry._replace(name=new_name, types_epoch=types_epoch)
         return Rename(copy, entry, new_copy or copy, new_entry)
 
     def apply_rename(self, rename: Rename) -> None:
@@ -237,11 +249,16 @@ class DatabaseNames:
 
     async def read_identities(self) -> dict[str, str]:
         """Return `UnmanagedDatabase.identity` for each database's name."""
-        query = (
-            "SELECT datname, concat(system_identifier, '/', oid) "
-            "FROM pg_database, pg_control_system()"
-        )
-        return dict(await self._server.fetch_rows(query))
+        return dict(await self._server.fetch_rows(_IDENTITIES_QUERY))
+
+    async def read_successor_origin(self, copy: CopyId, server_name: str) -> str:
+        """Return `DatabaseEntry.origin` for the target of a move of `copy`."""
+        entry, query = self.get_entry(copy), f"{_IDENTITIES_QUERY} WHERE datname = %s"
+        if entry.decode_origin() is None:
+            for _, identity in await self._server.fetch_rows(query, entry.name):
+                origin = DatabaseOrigin(server_name, identity, copy.epoch)
+                return msgspec.json.encode(origin).decode()
+        return entry.origin
 
     async def _read_databases(self) -> list[tuple[str, CopyId | None]]:
         """One snapshot has both names, even while a rename commits."""

@@ -123,7 +123,11 @@ class Directory:
         async with self._query_slots:
             pool_modes = await read_pool_modes(self._server)
         return {
-            copy.tenant: postgres.ConnectionDetails(database.owner, pool_modes.get(database.oid))
+            copy.tenant: postgres.ConnectionDetails(
+                database.owner,
+                pool_modes.get(database.oid),
+                self._names.get_entry(copy).decode_origin(),
+            )
             for copy, database in databases.items()
         }
 

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import functools
+import itertools
 from collections.abc import AsyncIterator, Iterator, Mapping
 from typing import Any, NamedTuple
 
@@ -12,6 +14,7 @@ from tenantshift.concurrency.tasks import discard_future
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.postgres.session import SessionLostError, SqlSession
 from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.membership import PostgresHosts
 from tenantshift.runtime.libpq import NETWORK_TIMEOUTS
 
 MIN_MAJOR_VERSION = 15
@@ -63,6 +66,16 @@ async def connect_with_timeout(
     session = await SqlSession.connect({**parameters, **timeout})
     with contextlib.closing(session), close_after_timeout(session, timeout_seconds):
         yield session
+
+
+@functools.cache
+def parse_hosts(connection_string: str) -> PostgresHosts:
+    """Return the explicit hosts, without resolving their names. One port applies to all."""
+    parameters = conninfo_to_dict(connection_string)
+    hosts = str(parameters.get("hostaddr") or parameters.get("host") or "").split(",")
+    ports = [port.strip() or "5432" for port in str(parameters.get("port") or "").split(",")]
+    pairs = zip(hosts, itertools.cycle(ports))
+    return tuple((host, int(port)) for host, port in pairs if host and port.isdecimal())
 
 
 def build_connection_parameters(connection_string: str, password: str | None) -> dict[str, Any]:

@@ -6,10 +6,11 @@ from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.types import CopyId
 
-DATABASES_TABLE = """
+_ORIGIN_COLUMN = "origin text NOT NULL DEFAULT 'null'"
+DATABASES_TABLE = f"""
 CREATE TABLE tenantshift.databases (
     tenant text, epoch bigint, name name NOT NULL, original_name name NOT NULL,
-    types_epoch bigint NOT NULL, is_frozen boolean NOT NULL DEFAULT false,
+    types_epoch bigint NOT NULL, is_frozen boolean NOT NULL DEFAULT false, {_ORIGIN_COLUMN},
     PRIMARY KEY (tenant, epoch));
 CREATE INDEX ON tenantshift.databases (name);
 CREATE TABLE tenantshift.logins (
@@ -24,17 +25,18 @@ _FORMER_RELATIONS_TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.former_relat
     database_oid oid PRIMARY KEY, oids oid[] NOT NULL)"""
 
 
-_HAS_OID_COLUMN_QUERY = """
+_HAS_COLUMN_QUERY = """
 SELECT count(*) FROM pg_attribute
-WHERE attrelid = 'tenantshift.databases'::regclass AND attname = 'recorded_oid'
+WHERE attrelid = 'tenantshift.databases'::regclass AND attname = %s
 """
 
 
 async def migrate_schema(session: SqlSession, state: LedgerState) -> None:
     await _migrate_version_1(session, state)
     await session.execute(_FORMER_RELATIONS_TABLE)
-    if not await session.fetch_value(_HAS_OID_COLUMN_QUERY):  # Earlier agents can ignore it.
-        await session.execute("ALTER TABLE tenantshift.databases ADD recorded_oid oid")
+    for column in ("recorded_oid oid", _ORIGIN_COLUMN):  # Earlier agents can ignore them.
+        if not await session.fetch_value(_HAS_COLUMN_QUERY, column.split()[0]):
+            await session.execute(f"ALTER TABLE tenantshift.databases ADD {column}")
 
 
 async def _migrate_version_1(session: SqlSession, state: LedgerState) -> None:

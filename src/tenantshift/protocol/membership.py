@@ -131,6 +131,9 @@ class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     problems: tuple[Problem, ...] = ()  # shown by `status`; unlike `problem`, the member may serve
 
 
+PostgresHosts = tuple[tuple[str, int], ...]  # the hosts and ports of an agent's connection string
+
+
 class Heartbeat(Request[AssignmentReply], frozen=True, kw_only=True):
     """Sent to every orchestrator. The reply may be stale; `NotFoundError` for an unknown server."""
 
@@ -139,6 +142,7 @@ class Heartbeat(Request[AssignmentReply], frozen=True, kw_only=True):
     rpc_address: str
     http_address: str
     report: MemberReport
+    postgres_hosts: PostgresHosts = ()
 
     @property
     def interval_seconds(self) -> float:

@@ -153,9 +153,18 @@ class GetDatabaseDirectory(ServerRequest[DatabaseDirectory | None], frozen=True)
     known_version: bytes = b""
 
 
+class DatabaseOrigin(Struct, frozen=True):
+    """The source of a tenant's first move. Each later copy stores it."""
+
+    server: str
+    identity: str  # as in `UnmanagedDatabase`
+    epoch: int
+
+
 class ConnectionDetails(Struct, frozen=True):
     owner: str
     pool_mode: str | None  # None: PgBouncer's default
+    origin: DatabaseOrigin | None = None
 
 
 class GetConnectionDetails(ServerRequest[dict[str, ConnectionDetails]], frozen=True):

@@ -72,10 +72,15 @@ class LossReport(View, frozen=True, kw_only=True):
 
 
 class LossDeclaration(Input, frozen=True, kw_only=True):
-    """Confirms a `LossReport`. It is refused if the server has other tenants by now."""
+    """Confirms a `LossReport`. It is refused if the server has other tenants by now.
+
+    It is also refused while PostgreSQL answers at one of the server's addresses, unless
+    `is_postgres_checked` states that no primary there has the server's data.
+    """
 
     incarnation: PositiveCount
     tenants: list[Name]
+    is_postgres_checked: bool = False
 
 
 class CopyQuery(Input, frozen=True, kw_only=True):

@@ -115,9 +115,11 @@ def declare_server_lost(
         return
     session.print_note(_format_report(report))
     session.confirm_data_loss(f"Declare server {name} lost?", assume_yes=yes)
-    _refuse_running_postgres(session, server)
+    is_checked = _refuse_running_postgres(session, server)
     names = [tenant.name for tenant in report.tenants]
-    declaration = LossDeclaration(incarnation=report.incarnation, tenants=names)
+    declaration = LossDeclaration(
+        incarnation=report.incarnation, tenants=names, is_postgres_checked=is_checked
+    )
     client.call("POST", f"/v1/servers/{name}/loss", NoneType, declaration)
     stop_local_server(session, name)
     _wait_for_removal(client, name)
@@ -141,20 +143,16 @@ def declare_server_lost(
     )
 
 
-def _refuse_running_postgres(session: CommandSession, server: ServerView) -> None:
-    """A quarantined server has closed its databases."""
+def _refuse_running_postgres(session: CommandSession, server: ServerView) -> bool:
+    """Return the result of `refuse_running_server`, or False if that does not apply."""
     if session.api_url or server.driver != DriverName.POSTGRES:
-        return
-    if server.state == ServerState.QUARANTINED:
-        return
+        return False
+    if server.state == ServerState.QUARANTINED:  # It has closed its databases.
+        return False
     # psycopg is slow to import.
-    from tenantshift.launcher.running_primary import describe_running_server
+    from tenantshift.launcher.running_primary import refuse_running_server
 
-    if finding := describe_running_server(session.state, server):
-        raise RefusedError(
-            f"PostgreSQL of server {server.name} {finding}: start its agents with "
-            "`tenantshift up` and drain it, or stop it for good first"
-        )
+    return refuse_running_server(session.state, server)
 
 
 def accept_rollback(session: CommandSession, name: ServerArgument, yes: YesOption = False) -> None:

@@ -7,13 +7,15 @@ from typing import NamedTuple
 
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.records import Placement, ServerRecord
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import derive_tenant_name, fetch_unmanaged_databases
-from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, CommandHeader
+from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, CommandHeader, get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.recovery.live_copy import build_fence_spec
 from tenantshift.protocol.commands import CreateTenants, FenceDatabase, ServerInventory
 from tenantshift.protocol.drivers import DRIVERS
-from tenantshift.protocol.errors import RefusedError, UnavailableError
+from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
+from tenantshift.protocol.postgres import DatabaseOrigin, GetConnectionDetails
 from tenantshift.protocol.types import CopyId, CopyRole, Footprint, InitialCopySpec
 
 
@@ -24,23 +26,53 @@ class LostAdoption(NamedTuple):
 
 async def find_lost_adoptions(
     core: OrchestratorCore, server: ServerRecord, inventory: ServerInventory
-) -> dict[CopyId, LostAdoption]:
-    """The placements are read last, because a release also leaves an unmanaged database."""
+) -> tuple[dict[CopyId, LostAdoption], dict[CopyId, TenantshiftError]]:
+    """Also return the live copies that cannot be asked, with the error of their servers.
+
+    The placements are read last, because a release also leaves an unmanaged database.
+    """
     if not DRIVERS[server.driver].has_named_databases:
-        return {}
+        return {}, {}
     names = {
         (derive_tenant_name(database.name), database.identity): database.name
         for database in await fetch_unmanaged_databases(core, server.name)
     }
     creating = {entry.copy for entry in inventory.copies if entry.role is CopyRole.CREATING}
     tenants = {tenant for tenant, _ in names if tenant} | {copy.tenant for copy in creating}
-    adoptions = {}
-    for tenant, placement in (await core.catalog.read_records(PLACEMENTS, sorted(tenants))).items():
-        server_name, identity = placement.adopted_database or ("", "")
-        copy, name = CopyId(tenant, placement.first_epoch), names.get((tenant, identity), "")
-        if placement.server and server_name == server.name and (name or copy in creating):
-            adoptions[copy] = LostAdoption(name, placement)
-    return adoptions
+    placements = await core.catalog.read_records(PLACEMENTS, sorted(tenants))
+    adoptions: dict[CopyId, LostAdoption] = {}
+    errors: dict[CopyId, TenantshiftError] = {}
+
+    async def check_tenant(tenant: str) -> None:
+        placement = placements[tenant]
+        try:
+            origin = await _fetch_origin(core, tenant, placement)
+        except TenantshiftError as error:
+            errors[CopyId(tenant, placement.epoch)] = error
+            return
+        if origin and origin.server == server.name:
+            copy, name = CopyId(tenant, origin.epoch), names.get((tenant, origin.identity), "")
+            if name or copy in creating:
+                adoptions[copy] = LostAdoption(name, placement)
+
+    await gather_all(map(check_tenant, placements))
+    return adoptions, errors
+
+
+async def _fetch_origin(
+    core: OrchestratorCore, tenant: str, placement: Placement
+) -> DatabaseOrigin | None:
+    """A rebuilt catalog lacks the adoption, and so does one that version 0.1.0 has written."""
+    if placement.server is None:
+        return None
+    if placement.adopted_database:
+        return DatabaseOrigin(*placement.adopted_database, placement.first_epoch)
+    server = core.fleet.get_server(placement.server)
+    if not DRIVERS[server.driver].has_named_databases:
+        return None
+    request = GetConnectionDetails([CopyId(tenant, placement.epoch)], **get_recipient(server))
+    details = (await core.commands.send(request)).get(tenant)
+    return details.origin if details else None
 
 
 async def repeat_adoption(

@@ -14,7 +14,8 @@ from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.commands import GetCatalogVersion, GetInventory
 from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
 from tenantshift.protocol.recovery import AffectedTenant, LossDeclaration, LossReport
-from tenantshift.protocol.types import CopyRole, MovePhase
+from tenantshift.protocol.types import CopyRole, MovePhase, ServerState
+from tenantshift.runtime.postgres_probe import probe_postgres
 
 SERVING_POLL_SECONDS = 0.2
 INVENTORY_TIMEOUT_SECONDS = 2.0
@@ -67,6 +68,8 @@ async def declare_server_lost(
         raise RefusedError(
             f"server {name} is serving; run `tenantshift drain {name}`, or stop it for good first"
         )
+    if not (declaration.is_postgres_checked or server.visible_state is ServerState.QUARANTINED):
+        await _refuse_running_postgres(core, server)
     listed_version = core.fleet.get_capacity(name).version
     report = await build_loss_report(core, name)
     unconfirmed = {tenant.name for tenant in report.tenants}.difference(declaration.tenants)
@@ -81,6 +84,20 @@ async def declare_server_lost(
 
     if not core.fleet.is_lost(name):
         await core.catalog.transact(get_server_keys(name), declare)
+
+
+async def _refuse_running_postgres(core: OrchestratorCore, server: ServerRecord) -> None:
+    """PostgreSQL serves its clients without an agent."""
+    reported = core.fleet.get_postgres_hosts(server).values()
+    addresses = sorted({address for hosts in reported for address in hosts})
+    results = await gather_all(probe_postgres(*address) for address in addresses)
+    for (host, port), is_running in zip(addresses, results, strict=True):
+        if is_running:
+            raise RefusedError(
+                f"PostgreSQL of server {server.name} still runs at {host}:{port}: start its agents "
+                "and drain it, or stop it for good first. If that instance lacks the server's "
+                "data, omit --api-url, or send is_postgres_checked"
+            )
 
 
 async def _is_serving(core: OrchestratorCore, server: ServerRecord) -> bool:

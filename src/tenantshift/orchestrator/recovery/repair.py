@@ -110,13 +110,20 @@ class _RepairPass:
 
     async def _repeat_adoptions(self, inventory: ServerInventory, busy: set[CopyId]) -> set[CopyId]:
         """Return the copies that the rest of this pass must skip."""
+        creating = {entry.copy for entry in inventory.copies if entry.role is CopyRole.CREATING}
         try:
             header = get_current_header(self._core, self._name)
-            adoptions = await find_lost_adoptions(self._core, self._server, inventory)
+            adoptions, errors = await find_lost_adoptions(self._core, self._server, inventory)
         except TenantshiftError:  # The ledger's other copies must be fenced regardless.
             self._has_mismatch = True
-            return {entry.copy for entry in inventory.copies if entry.role is CopyRole.CREATING}
-        self._has_mismatch |= bool(adoptions)
+            return creating
+        self._has_mismatch |= bool(adoptions or errors)
+        for live_copy, cause in errors.items():
+            message = (
+                f"an unmanaged database on server {self._name} may be an old copy of tenant "
+                f"{live_copy.tenant}, whose server cannot be asked: {cause}"
+            )
+            self._add_problem("repair_waiting", live_copy, message, "resolve that cause")
         skipped = set(adoptions)
 
         async def repeat_reporting_errors(copy: CopyId) -> None:
@@ -141,7 +148,8 @@ class _RepairPass:
 
         idle = [copy for copy in skipped - busy if not adoptions[copy].placement.workflow_id]
         await map_concurrently(repeat_reporting_errors, sorted(idle), MAX_CONCURRENT_REPAIRS)
-        return skipped
+        unknown = {copy.tenant for copy in errors}
+        return skipped | {copy for copy in creating if copy.tenant in unknown}
 
     async def _repair(
         self, copy: CopyId, entry: CopyEntry | None, placement: Placement | None

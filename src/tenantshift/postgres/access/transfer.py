@@ -44,6 +44,7 @@ class TenantAccess(Struct, frozen=True):
     source_name: str
     original_name: str
     types_epoch: int  # as in `DatabaseLocation`
+    origin: str = "null"  # as in `DatabaseEntry`
 
 
 class ProvideAccess(ServerRequest[None], frozen=True):
@@ -66,7 +67,9 @@ class AccessExport:
         self._server = server
         self._client = ServerClient(network)
         self._move = move
+        self._names = names
         self._entry = names.get_entry(move.source_copy)
+        self._origin: str | None = None
         self._types_epoch: int | None = None
         self._poolers: list[PoolerInstance] = []
         self._indirect_access = IndirectAccess({}, is_public=False)
@@ -113,6 +116,9 @@ class AccessExport:
             self._private_groups = await find_private_groups(server, database, roles)
             self._other_roles = await role_history.list_other_roles(server, database, roles)
         history = replace(history, other_names=self._other_roles)
+        if self._origin is None:
+            copy, server_name = self._move.source_copy, self._move.source.name
+            self._origin = await self._names.read_successor_origin(copy, server_name)
         return TenantAccess(
             replace(roles, history=history, private_groups=self._private_groups),
             await read_logins(server, database),
@@ -120,6 +126,7 @@ class AccessExport:
             database,
             self._entry.original_name,
             self._move.epoch if self._types_epoch is None else self._types_epoch,
+            self._origin,
         )
 
     def build_password_check(self) -> list[str]:
@@ -177,7 +184,7 @@ class AccessImport:
         await self._check_logins(access)
         await store_logins(self._server, names.get_name(copy), access.logins)
         await role_history.store_history(self._server, names.get_name(copy), access.roles)
-        entry = names.get_entry(copy)
+        entry = names.get_entry(copy)._replace(origin=access.origin)
         await names.store_entry(
             copy, entry._replace(original_name=access.original_name, types_epoch=access.types_epoch)
         )
