@@ -13,4 +13,8 @@ timed out, and the move rolled back. Nothing was lost.
 - The agent must not resolve the transaction, because only its coordinator knows the outcome.
 - Carrying it to the target needs its uncommitted changes and its locks. The copy reads only committed rows.
 
+No way of pausing fixes every case. A coordinator that prepares each transaction before it commits the previous one always has a
+prepared transaction, however its statements are delayed. Independent clients, as in the test, would need a pooler that holds `BEGIN`
+and passes `COMMIT PREPARED`.
+
 **Test.** `test_tenant_with_steady_two_phase_commits_moves` in tests/postgres/test_open_bugs.py, an expected failure.

@@ -145,10 +145,26 @@ def test_database_stays_released_after_a_catalog_rollback(
     assert read_database_access(source).get("released")
 
 
-def test_rebuilt_catalog_fences_the_departed_tenant(instances, create_cluster):
-    source, _ = instances
+@pytest.mark.parametrize(
+    "has_origin",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=[
+                pytest.mark.extended,
+                pytest.mark.xfail(reason="runbook-7", strict=True, raises=TimeoutError),
+            ],
+        ),
+    ],
+)
+def test_rebuilt_catalog_fences_the_departed_tenant(instances, create_cluster, has_origin):
+    source, target = instances
     take_backup(source)
     cluster = move_adopted_tenant(create_cluster, instances)
+    if not has_origin:  # as after a move by an earlier release
+        with target.connect() as connection:
+            connection.execute("UPDATE tenantshift.databases SET origin = DEFAULT")
     cluster.stop()
     cluster.get_processes("catalog")[0].wipe_disk()
     cluster.start()
