@@ -28,7 +28,7 @@ def build_hosts(orchestrator_hosts="a"):
 
 @pytest.mark.parametrize("orchestrator_hosts", ["ab", "b"])
 def test_hosts_restart_in_turn_after_the_orchestrators_change(fleet, orchestrator_hosts):
-    """ops-3: members send heartbeats only to the orchestrators in their flags."""
+    """ops-3: the flags of members on other hosts lack the new orchestrator."""
     servers = [build_server("db", "abc")]
     fleet.write_fleet_file(hosts=build_hosts(), servers=servers)
     fleet.start_hosts("abc")
@@ -168,7 +168,6 @@ def test_edit_of_a_stopped_host_is_not_applied_again(fleet):
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(reason="ops-3", raises=TimeoutError)
 def test_new_orchestrator_reaches_a_server_before_its_host_restarts(fleet):
     servers = [build_server("db", "c")]
     fleet.write_fleet_file(hosts=build_hosts(), servers=servers)

@@ -157,6 +157,35 @@ def test_unmanaged_databases_are_never_dropped_or_erased(existing, fleet):
     assert list_databases(existing, "db-1") == ["acme", "acme.3.new"]
 
 
+@pytest.mark.parametrize("command", ["drain", "rebuild"])
+def test_adoption_unblocks_a_drain(existing, fleet, command):
+    create_database(existing, "db-0", "legacy")
+    operation_id = fleet.start_operation(command, "db-0")
+    fleet.assert_operation_reaches(operation_id, "blocked")
+
+    fleet.run_json("tenant", "adopt", "--server=db-0")
+
+    fleet.assert_operation_reaches(operation_id, "succeeded")
+    assert fleet.get_tenants()["legacy"]["epoch"] > 1
+
+
+def test_dry_run_refuses_an_adoption_on_a_drained_server(existing, fleet):
+    fleet.assert_operation_reaches(fleet.start_operation("drain", "db-0"), "succeeded")
+    create_database(existing, "db-0", "legacy")
+    (view,) = run_failing_command(fleet, "tenant", "adopt", "--server=db-0", "--dry-run")
+    assert "is drained" in view["error"]
+
+
+def test_tenant_without_its_database_is_not_released(existing, fleet):
+    create_database(existing, "db-0", "acme")
+    fleet.run_json("tenant", "adopt", "--server=db-0")
+    with connect_to_server(existing, "db-0") as connection:
+        connection.execute("DROP DATABASE acme WITH (FORCE)")
+    result = fleet.run_command("tenant", "release", "acme", "--yes")
+    assert result.returncode != 0 and "does not exist" in result.stdout + result.stderr
+    assert "acme" in fleet.get_tenants()
+
+
 def test_database_that_refuses_connections_is_not_adopted(existing, fleet):
     with connect_to_server(existing, "db-0") as connection:
         connection.execute("CREATE DATABASE suspended ALLOW_CONNECTIONS false")

@@ -42,6 +42,26 @@ def test_retry_waits_for_a_server_that_the_hook_did_not_stop(cluster):
     assert count_runs(cluster) == 1
 
 
+@pytest.mark.parametrize("final_state", ["succeeded", "cancelled"])
+def test_restarted_agents_report_that_the_conversion_waits_for_postgres(cluster, final_state):
+    operation_id = fail_conversion(cluster)
+    instance = cluster.get_process("db-0-postgres-0")
+    agents = [cluster.get_process(f"db-0-{index}") for index in range(2)]
+    for process in (*agents, instance):
+        process.kill()
+    for agent in agents:
+        agent.start()
+    cluster.run_json("resume", operation_id)
+
+    wait_for_problem(cluster, "the conversion of db-0 waits for its server")
+    assert "PostgreSQL" in cluster.wait_for_operation(operation_id, "blocked")["blocked_reason"]
+    if final_state == "cancelled":
+        cluster.run_json("cancel", operation_id)
+        wait_for_problem(cluster, "cannot connect to PostgreSQL")
+    instance.start()
+    cluster.assert_operation_reaches(operation_id, final_state)
+
+
 def test_table_of_a_closed_built_in_database_prevents_the_hook(cluster):
     with connect_to_server(cluster, "db-0", "template1") as connection:
         connection.execute("CREATE TABLE note AS SELECT 1")

@@ -167,7 +167,8 @@ def admit_creations(
         try:
             _check_idle(request.tenant, previous, expected_server=None)
             _check_selector(request.tenant, request.selector, server)
-            capacity = reserve_copy(ServerRecords(server, capacity), copy, reservation)
+            is_adoption = request.adopted_database is not None
+            capacity = reserve_copy(ServerRecords(server, capacity), copy, reservation, is_adoption)
         except AdmissionError as error:
             refusals[request.tenant] = error
             continue
@@ -216,9 +217,12 @@ def admit_deletion(
     transaction.put(DELETIONS[deletion_id], deletion)
 
 
-def reserve_copy(target: ServerRecords, copy: CopyId, reservation: Reservation) -> CapacityRecord:
+def reserve_copy(
+    target: ServerRecords, copy: CopyId, reservation: Reservation, is_adoption: bool = False
+) -> CapacityRecord:
     """Return the target's capacity record with `reservation`."""
-    _check_accepts_tenants(target.server)
+    if refusal := find_state_refusal(target.server, is_adoption):
+        raise AdmissionError(Constraint.TARGET_STATE, refusal)
     _check_capacity(target, copy, reservation)
     reservation = replace(reservation, previous_version=target.capacity.version)
     reservations = target.capacity.reservations | {str(copy): reservation}
@@ -246,18 +250,18 @@ def _check_capacity(target: ServerRecords, copy: CopyId, reservation: Reservatio
             )
 
 
-def _check_accepts_tenants(server: ServerRecord) -> None:
-    if server.visible_state is not ServerState.ACTIVE:
+def find_state_refusal(server: ServerRecord, is_adoption: bool) -> str | None:
+    """An unmanaged database blocks a drain, and can leave the server only once it is adopted."""
+    adopting_states = (ServerState.CORDONED, ServerState.DRAINING) if is_adoption else ()
+    if server.visible_state not in (ServerState.ACTIVE, *adopting_states):
         condition = f"is {server.visible_state}"
     elif server.needs_unseal:
         condition = "is still sealed"
     elif server.confirmed_boot_id is None:
         condition = "has not started yet"
     else:
-        return
-    raise AdmissionError(
-        Constraint.TARGET_STATE, f"server {server.name} {condition} and accepts no tenants"
-    )
+        return None
+    return f"server {server.name} {condition} and accepts no tenants"
 
 
 def _reserve_outbound_slot(source: ServerRecords, move_id: str) -> CapacityRecord:

@@ -183,6 +183,7 @@ class Member:
                 await self._handle_damage(assignment, error)
             else:
                 await self._serve_incarnation(incarnation)
+                await self._store_ledger_identity(incarnation)
                 self._rollback_order = None
                 self._before_reuse()
 
@@ -267,6 +268,14 @@ class Member:
                 except OSError as error:  # The next heartbeat's reply causes a retry.
                     logger.warning("assignment_not_stored", error=str(error))
             await self._assignment_wakeup.wait()
+
+    async def _store_ledger_identity(self, ended: Incarnation) -> None:
+        """`refuse_later_catalog` needs it, and tenants can arrive before a heartbeat's reply."""
+        stored, followed = self._stored_assignment, ended.engine.store.ledger.state.catalog
+        if stored and followed and stored.catalog is None:
+            catalog = replace(followed, revision=0)  # The server record's version is unknown.
+            with contextlib.suppress(OSError):  # Only the erasure frees a full disk.
+                await self._store_assignment(replace(stored, catalog=catalog))
 
     async def _store_assignment(self, assignment: ServerAssignment) -> None:
         await self._directory.write_assignment(assignment)

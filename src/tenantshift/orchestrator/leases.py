@@ -94,9 +94,11 @@ class Leases:
 
     async def list_problems(self) -> list[Problem]:
         """Return what the live orchestrators have published with their leases."""
+        return [problem for lease in self.list_live_leases() for problem in lease.problems]
+
+    def list_live_leases(self) -> list[LeaseRecord]:
         leases = self._catalog.mirror.get_records(LEASES)
-        live = filter(None, map(leases.get, self._unreachable_servers))
-        return [problem for lease in live for problem in lease.problems]
+        return list(filter(None, map(leases.get, self._unreachable_servers)))
 
     async def run(
         self,

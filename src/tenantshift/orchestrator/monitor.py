@@ -49,9 +49,12 @@ class ServerMonitor:
         ):
             self._outdated_servers[server.name] = None
             self._has_outdated_servers.notify()
-        if not self._core.leases.is_catalog_reachable():
-            return replace(reply, is_catalog_reachable=False)
-        return reply
+        leases = self._core.leases
+        return replace(
+            reply,
+            is_catalog_reachable=leases.is_catalog_reachable(),
+            orchestrator_addresses=tuple(lease.rpc_address for lease in leases.list_live_leases()),
+        )
 
     async def run(self) -> None:
         while True:
@@ -109,5 +112,6 @@ def _has_usage_changed(capacity: CapacityRecord, report: UsageReport) -> bool:
     return report.order > capacity.report_order and (
         (report.file_count, report.tenant_count)
         != (capacity.usage.file_count, capacity.tenant_count)
+        or report.committed.generation > capacity.committed.generation
         or abs(report.size_bytes - capacity.usage.size_bytes) > SIZE_TOLERANCE * report.size_bytes
     )

@@ -185,6 +185,11 @@ class DatabaseLifecycle:
         name = self._names.get_original_name(copy)
         if not self._names.has_original_name(copy):
             await self._names.check_name_unused(name)
+        elif not await self._names.has_database(name):
+            raise RefusedError(
+                f'database "{name}" does not exist: restore it under that name, '
+                f"or run `tenantshift tenant delete {copy.tenant}`"
+            )
         return name
 
     async def plan_activation(self, copy: CopyId, new_copy: CopyId | None = None) -> Rename:

@@ -113,6 +113,7 @@ class AssignmentReply(Struct, frozen=True):
     """Whether this `RequestPromotion` changed the configuration, and so had its log checked."""
     is_catalog_reachable: bool = True  # only in the reply to a heartbeat
     has_accepted_rollback: bool = False  # until the server's repair has checked its copies
+    orchestrator_addresses: tuple[str, ...] = ()  # of the live ones; only for a heartbeat
 
 
 class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):

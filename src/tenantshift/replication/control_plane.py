@@ -82,6 +82,8 @@ class ControlPlaneClient:
         self._receive_assignment = receive_assignment
         self._wakeups = {address: Wakeup() for address in orchestrator_addresses}
         self._failed_addresses: set[str] = set()
+        self._configured_addresses = frozenset(orchestrator_addresses)
+        self._live_addresses: tuple[str, ...] = ()  # from the last reply to a heartbeat
         self.on_reachability_change: Callable[[], None] = lambda: None
 
     def is_reachable(self) -> bool:
@@ -111,7 +113,23 @@ class ControlPlaneClient:
         Random(self._build_heartbeat().server).shuffle(self._addresses)
         async with asyncio.TaskGroup() as tasks:
             for address in self._wakeups:
-                tasks.create_task(self._send_heartbeats(address))
+                tasks.create_task(self._send_heartbeats(address, tasks))
+
+    def _observe_orchestrators(self, addresses: tuple[str, ...], tasks: asyncio.TaskGroup) -> None:
+        """Also use the orchestrators that were added after this process started."""
+        self._live_addresses = addresses
+        for address in addresses:
+            if address and address not in self._wakeups:
+                self._addresses.append(address)
+                self._failed_addresses.add(address)
+                self._wakeups[address] = Wakeup()
+                tasks.create_task(self._send_heartbeats(address, tasks))
+
+    def _remove_orchestrator(self, address: str) -> None:
+        self._record_reachability(address, is_reachable=False)
+        self._addresses.remove(address)
+        self._failed_addresses.remove(address)
+        del self._wakeups[address]
 
     def report_change(self) -> None:
         """Send the next heartbeats at once."""
@@ -151,14 +169,14 @@ class ControlPlaneClient:
         finally:
             timer.cancel()
 
-    async def _send_heartbeats(self, address: str) -> None:
+    async def _send_heartbeats(self, address: str, tasks: asyncio.TaskGroup) -> None:
         """Retry quickly only before the first reply, so that a fleet floods no orchestrator."""
         # Slightly different intervals keep the members of a fleet out of phase.
         name_hash = zlib.crc32(self._build_heartbeat().member.encode())
         interval_fraction = 1 - 0.1 * name_hash / 2**32
         delay_seconds, last_error_code = FIRST_RETRY_SECONDS, None
         random, has_reply = Random(f"{name_hash}/{address}"), False
-        while True:
+        while address in self._configured_addresses or address in self._live_addresses:
             heartbeat = self._build_heartbeat()
             interval_seconds = heartbeat.interval_seconds * interval_fraction
             try:
@@ -180,4 +198,6 @@ class ControlPlaneClient:
                 has_reply = True
                 self._receive_assignment(reply)
                 self._record_reachability(address, is_reachable=reply.is_catalog_reachable)
+                self._observe_orchestrators(reply.orchestrator_addresses, tasks)
             await self._wakeups[address].wait(delay_seconds)
+        self._remove_orchestrator(address)

@@ -3,18 +3,32 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
+from tenantshift.dbserver.member import Member
 from tenantshift.protocol import admin
 from tests.unit.orchestrator.region import simulate
 
 
+def withhold_identity_from_standbys(monkeypatch):
+    """As if no standby of db-1 sent a heartbeat after the server's confirmation."""
+    receive_assignment = Member._receive_assignment
+
+    def receive_without_identity(member, reply):
+        if not member.build_report().is_serving:
+            reply = replace(reply, assignment=replace(reply.assignment, catalog=None))
+        receive_assignment(member, reply)
+
+    monkeypatch.setattr(Member, "_receive_assignment", receive_without_identity)
+
+
 @pytest.mark.parametrize(
-    ("replica_count", "delay_seconds"),
-    [(1, 0), (3, 3), pytest.param(3, 0, marks=pytest.mark.xfail(reason="sequence-2"))],
+    ("replica_count", "delay_seconds", "omits_identity"),
+    [(1, 0, False), (3, 3, False), (3, 0, False), (3, 0, True)],
 )
 @simulate
 async def test_replaced_catalog_erases_no_tenant_of_its_successor(
-    region, replica_count, delay_seconds
+    region, replica_count, delay_seconds, omits_identity, monkeypatch
 ):
     for name, spec_type in (("rebuild", admin.RebuildSpec), ("drain", admin.DrainSpec)):
         await region.call("operations.submit_operation", name, spec_type(servers=["db-1"]))
@@ -24,6 +38,8 @@ async def test_replaced_catalog_erases_no_tenant_of_its_successor(
     region.kill("db-1", "orchestrator")
     for node in region.get_nodes("db-1"):
         node.replace_disk(None)
+    if omits_identity:
+        withhold_identity_from_standbys(monkeypatch)
     region.restart_catalog(None)
     region.start("db-1", "orchestrator")
     await region.wait_for("servers.add_server", region.fleet.servers[1])
@@ -35,6 +51,7 @@ async def test_replaced_catalog_erases_no_tenant_of_its_successor(
 
     region.restart_catalog(catalog_snapshot)
     await asyncio.sleep(30)
+    monkeypatch.undo()
 
     problems = (await region.wait_for("region_admin.get_region")).problems
     region.kill("db-1", "orchestrator")

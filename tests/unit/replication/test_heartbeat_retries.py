@@ -64,3 +64,24 @@ async def test_only_standbys_of_a_large_region_delay_their_reconnection(
     await asyncio.wait([asyncio.create_task(client.run())], timeout=60)
     _, failure_time, retry_time, *_ = network.call_times
     assert min_seconds <= retry_time - failure_time <= max_seconds
+
+
+@run_in_virtual_time
+async def test_heartbeats_reach_an_added_orchestrator_only_while_it_is_listed():
+    heartbeat, listed, recipients = build_heartbeat("primary", 1), ["configured", "added"], []
+
+    class ListingNetwork:
+        async def call(self, address, heartbeat, timeout_seconds):
+            recipients.append(address)
+            assignment = heartbeat.report.assignment
+            return AssignmentReply(assignment, {}, "boot", orchestrator_addresses=tuple(listed))
+
+    client = ControlPlaneClient(ListingNetwork(), ["configured"], lambda: heartbeat, lambda _: None)
+    task = asyncio.create_task(client.run())
+    for addresses in (["configured", "added"], ["configured"], ["added"]):
+        listed[:] = addresses
+        await asyncio.sleep(3)
+        recipients.clear()
+        await asyncio.sleep(3)
+        assert set(recipients) == {"configured", *addresses}
+    task.cancel()

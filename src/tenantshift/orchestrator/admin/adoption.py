@@ -9,7 +9,7 @@ from fnmatch import fnmatchcase
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.admission import CreationRequest
+from tenantshift.catalog.admission import CreationRequest, find_state_refusal
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.orchestrator.admin.lost_names import wait_for_dropped_routes
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
@@ -68,7 +68,7 @@ async def adopt_databases(
     databases = await _select_databases(core, server, spec)
     names = {derive_tenant_name(database.name) for database in databases}
     async with reserve_names(sorted(names - {""})) as regions:
-        views = await _plan_adoption(core, databases, regions)
+        views = await _plan_adoption(core, server, databases, regions)
         requests = [
             CreationRequest(
                 tenant=view.tenant,
@@ -112,11 +112,15 @@ async def _select_databases(
 
 
 async def _plan_adoption(
-    core: OrchestratorCore, databases: list[UnmanagedDatabase], regions: dict[str, str]
+    core: OrchestratorCore,
+    server_name: str,
+    databases: list[UnmanagedDatabase],
+    regions: dict[str, str],
 ) -> list[AdoptionView]:
     tenants = [derive_tenant_name(database.name) for database in databases]
     counts = Counter(tenants)
     placements = await core.catalog.read_records(PLACEMENTS, list(filter(None, counts)))
+    await core.catalog.synchronize_mirror()
 
     def find_error(name: str, tenant: str) -> str | None:
         if tenant in ("", CONSOLE_DATABASE) or not name.isprintable():
@@ -127,7 +131,7 @@ async def _plan_adoption(
             return f"tenant {tenant} already exists on {server}: rename the database"
         if tenant in regions:
             return f"tenant {tenant} exists in region {regions[tenant]}: rename the database"
-        return None
+        return find_state_refusal(core.fleet.get_server(server_name), is_adoption=True)
 
     return [
         AdoptionView(

@@ -56,11 +56,14 @@ class ServerAdmin:
     def _is_converting_normally(self, name: str) -> bool:
         """Return whether every member runs during a conversion, which leaves them unready."""
         server = self._fleet.servers[name]
-        return (
-            is_converting(server)
-            and server.quarantine_reason is None
-            and len(self._fleet.heartbeats.get_recent_heartbeats(name)) == len(server.members)
-        )
+        if not is_converting(server) or server.quarantine_reason is not None:
+            return False
+        recent = self._fleet.heartbeats.get_recent_heartbeats(name)
+        operation = self._core.catalog.mirror.get_record(OPERATIONS[server.operation_id or ""])
+        # A running operation reports a member's lasting problem as its blocker.
+        is_running = operation is not None and operation.state is admin.OperationState.RUNNING
+        has_problem = any(heartbeat.report.problem for heartbeat in recent)
+        return len(recent) == len(server.members) and (is_running or not has_problem)
 
     async def list_servers(self) -> list[admin.ServerView]:
         await self._core.catalog.synchronize_mirror()

@@ -46,12 +46,25 @@ class ConversionWorkflow(SchedulingWorkflow[ServerRecord]):
         if operation is None or record.name not in operation.converted_incarnations:
             await change_server(self._catalog, record.name, _stop_orphaned_conversion)
         elif _needs_conversion(record, self._fleet.get_capacity(record.name), operation):
-            if await self._run_hook(record, operation.rebuild_spec.hook):
+            is_finished = await self._run_hook(record, operation.rebuild_spec.hook)
+            self._context.blockers.set_blocker(operation.id, record.name, None)
+            if is_finished:
                 reach_failpoint("orchestrator.before_next_incarnation")
                 await change_server(self._catalog, record.name, partial(_end_incarnation, record))
                 reach_failpoint("orchestrator.after_next_incarnation")
         else:
             await self._activate_when_healthy(record, operation.id)
+
+    async def handle_failure(self, record: ServerRecord, error: Exception, seconds: float) -> None:
+        """`status` omits a converting server's own problems, so its operation reports them."""
+        if record.operation_id and seconds > REGISTRATION_TIMEOUT_SECONDS:
+            cause = self._find_member_problem(record.name) or error
+            reason = f"the conversion of {record.name} waits for its server: {cause}"
+            self._context.blockers.set_blocker(record.operation_id, record.name, reason)
+
+    def _find_member_problem(self, server: str) -> str | None:
+        heartbeats = self._fleet.heartbeats.get_recent_heartbeats(server)
+        return next(filter(None, (heartbeat.report.problem for heartbeat in heartbeats)), None)
 
     async def _run_hook(self, server: ServerRecord, hook: str | None) -> bool:
         """Return whether the hook has finished. A failure pauses the campaign."""
@@ -89,7 +102,8 @@ class ConversionWorkflow(SchedulingWorkflow[ServerRecord]):
                 while not self._fleet.is_healthy(self._fleet.get_server(name)):
                     await asyncio.sleep(_REGISTRATION_POLL_SECONDS)
         except TimeoutError:
-            reason = f"not all members of {name} have registered after its conversion; start them"
+            detail = self._find_member_problem(name) or "start them"
+            reason = f"not all members of {name} have registered after its conversion; {detail}"
             self._context.blockers.set_blocker(operation_id, name, reason)
         else:
             self._context.blockers.set_blocker(operation_id, name, None)
