@@ -12,7 +12,11 @@ addresses when the command began, its own members being healthy and in sync suff
 instead of reporting health. That covers a replaced sole orchestrator, and an agent that cannot reach a replaced
 instance.
 
-**Cost and remainder.** Each member's restart takes 5 s longer during such a change. Until every host has restarted,
-the new orchestrator reports servers as unavailable, and its moves wait.
+**Second fix.** Until every host had restarted, the new orchestrator reported servers as unavailable, and its moves waited. A heartbeat's
+reply now lists the orchestrators with a live lease. Members and agents also use those, for as long as they are listed.
 
-**Test.** `tests/operator/test_fleet_edits.py`: `test_hosts_restart_in_turn_after_the_orchestrators_change`.
+**Cost and remainder.** A few addresses in each reply. A member whose orchestrators are all gone has nobody to ask, and needs its restart.
+App servers and PgBouncer's sidecars still use only their flags.
+
+**Test.** `tests/operator/test_fleet_edits.py`: `test_hosts_restart_in_turn_after_the_orchestrators_change`,
+`test_new_orchestrator_reaches_a_server_before_its_host_restarts`. Also `tests/unit/replication/test_heartbeat_retries.py`.

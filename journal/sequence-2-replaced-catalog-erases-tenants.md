@@ -19,7 +19,10 @@ catalog's incarnation would drop the tenants of the other history, if its disks 
 
 **Cost.** One optional field in two stored records. The server is down until an operator has replaced the catalog.
 
-**Remainder.** Identities are ordered by their wall-clock times. Nothing protects an incarnation that an earlier release ended, or a
-member that has not yet stored an identity, which takes one heartbeat after the server's confirmation.
+**Second fix.** A standby could get tenants before a heartbeat's reply gave it the identity. It now stores its ledger's identity when its
+incarnation ends.
+
+**Remainder.** Identities are ordered by their wall-clock times, because two catalogs that share no server have no other order. An earlier
+release did not record which catalog ended an incarnation.
 
 **Test.** `tests/unit/orchestrator/test_replaced_catalogs.py`.

@@ -10,8 +10,10 @@ encodes its timeline and incarnation, and advances without the control plane.
 **Fix.** For PostgreSQL, only the count within the timeline is compared, and not at all if the server has confirmed this boot of
 the catalog.
 
-**Cost and remainder.** A takeover during an outage of the control plane, followed by a restart of the catalog while the server
-is erased, still needs `server accept-rollback`.
+**Second fix.** A takeover during an outage of the control plane, followed by a restart of the catalog while the server was erased, still
+caused a quarantine. The catalog now stores a usage report of each generation, and one without tenants counts as proof.
 
-**Test.** `test_erased_postgres_server_is_refused_only_if_the_catalog_may_lack_its_tenants` in
-`tests/unit/replication/test_promotions.py`.
+**Cost and remainder.** One catalog write after each failover. If no report of the last generation reached the catalog, the server still needs
+`server accept-rollback`. An old catalog, with an unmounted disk that got tenants in that generation, has the same records, and must wait.
+
+**Test.** The tests of an erased PostgreSQL server in `tests/unit/replication/test_promotions.py`. The remainder is an expected failure.
