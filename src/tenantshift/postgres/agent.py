@@ -35,6 +35,7 @@ from tenantshift.postgres.hosts import (
 from tenantshift.postgres.import_names import restore_original_names
 from tenantshift.postgres.instance_marker import mark_instance, plan_instance_claim
 from tenantshift.postgres.ledger_store import LedgerStore, read_identity, start_generation
+from tenantshift.postgres.lost_clients import terminate_lost_clients
 from tenantshift.postgres.lost_commits import (
     clear_lost_commits,
     has_lost_commits,
@@ -454,6 +455,7 @@ class Agent:
                 ),
                 "checking the postmaster": partial(monitor_postmaster, server, problems),
                 "finding blocked drops": partial(report_blocked_drops, server, problems),
+                "ending lost clients' transactions": partial(terminate_lost_clients, server),
                 "watching the converted server": driver.conversion_check.monitor_return,
             }
         )

@@ -147,6 +147,7 @@ class PostgresClient:
         try:
             async with contextlib.AsyncExitStack() as attempt:
                 connection = attempt.enter_context(lease)
+                attempt.enter_context(self._pool.watch_primary(destination.endpoint))
                 await connection.set_isolation_level(isolation_level)
                 with abort_after_timeout(connection, timeout_seconds):
                     await confirm_primary(connection)

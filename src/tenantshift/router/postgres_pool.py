@@ -17,7 +17,7 @@ from tenantshift.protocol.postgres import (
     PrimaryAddress,
 )
 from tenantshift.protocol.server_client import ServerClient
-from tenantshift.protocol.types import CopyId, Redirect
+from tenantshift.protocol.types import CopyId, Redirect, ServerEndpoint
 from tenantshift.router.postgres_primary import PrimaryTracker
 from tenantshift.router.postgres_slots import ConnectionSlots, GrowthSchedule
 from tenantshift.router.route_cache import Destination
@@ -94,6 +94,9 @@ class ConnectionPool:
     def close(self) -> None:
         for pool in self._pools.values():
             pool.close()
+
+    def watch_primary(self, endpoint: ServerEndpoint) -> contextlib.AbstractContextManager[None]:
+        return self._trackers[endpoint.name].watch_primary(endpoint)
 
     async def lease_connection(
         self, tenant: str, destination: Destination, timeout_seconds: float, value_bytes: int = 0

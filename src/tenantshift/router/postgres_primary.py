@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import math
 import weakref
+from collections.abc import Iterator
 
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.network import Network
@@ -18,6 +19,7 @@ from tenantshift.runtime.libpq import Connection, abort_connection, require_repl
 CHECK_INTERVAL_SECONDS = 0.5
 CHECK_TIMEOUT_SECONDS = 0.5
 MAX_CHECK_AGE_SECONDS = 2.0
+WATCH_INTERVAL_SECONDS = 1.0
 
 
 async def confirm_primary(connection: Connection) -> None:
@@ -45,11 +47,30 @@ class PrimaryTracker:
 
     async def check_primary(self, endpoint: ServerEndpoint) -> None:
         """Call this before using a connection. It waits only if the server has been idle."""
-        age_seconds = self._get_time() - self._checked_at
-        if age_seconds > CHECK_INTERVAL_SECONDS:
+        self._start_check(endpoint)
+        if self._check and self._get_time() - self._checked_at > MAX_CHECK_AGE_SECONDS:
+            await asyncio.shield(self._check)
+
+    @contextlib.contextmanager
+    def watch_primary(self, endpoint: ServerEndpoint) -> Iterator[None]:
+        """Repeat the check during a use without a timeout, which a lost primary would not end."""
+        timer: asyncio.TimerHandle
+
+        def repeat_check() -> None:
+            nonlocal timer
+            timer = call_later(WATCH_INTERVAL_SECONDS, repeat_check)
+            self._start_check(endpoint)
+
+        call_later = asyncio.get_running_loop().call_later
+        timer = call_later(WATCH_INTERVAL_SECONDS, repeat_check)
+        try:
+            yield
+        finally:
+            timer.cancel()
+
+    def _start_check(self, endpoint: ServerEndpoint) -> None:
+        if self._get_time() - self._checked_at > CHECK_INTERVAL_SECONDS:
             self._check = self._check or asyncio.create_task(self._ask_agents(endpoint))
-            if age_seconds > MAX_CHECK_AGE_SECONDS:
-                await asyncio.shield(self._check)
 
     async def _ask_agents(self, endpoint: ServerEndpoint) -> None:
         """During a partition, each agent may be serving a different primary."""
