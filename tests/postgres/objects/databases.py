@@ -2,9 +2,12 @@
 
 import contextlib
 import re
+import subprocess
+import tempfile
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -85,6 +88,22 @@ def override_setting(servers, server, name, value):
     finally:
         execute_statements(servers, [server], f"ALTER SYSTEM RESET {name}", reload)
         wait_until(lambda: not is_applied(), f"{server} has reset {name}")
+
+
+@contextlib.contextmanager
+def install_extension(servers, name, script):
+    """Only Debian's build has the setting `extension_destdir`."""
+    with open_connection(servers.get_conninfo(SOURCE)) as connection:
+        ((share,),) = connection.execute("SELECT setting FROM pg_config WHERE name = 'SHAREDIR'")
+    with tempfile.TemporaryDirectory() as root, contextlib.ExitStack() as stack:
+        directory = Path(root + share, "extension")
+        directory.mkdir(parents=True)
+        (directory / f"{name}.control").write_text("default_version = '1'")
+        (directory / f"{name}--1.sql").write_text(script)
+        subprocess.run(["chmod", "--recursive", "a+rX", root], check=True)
+        for server in (SOURCE, TARGET, REFERENCE):
+            stack.enter_context(override_setting(servers, server, "extension_destdir", root))
+        yield
 
 
 class DatabasePair:

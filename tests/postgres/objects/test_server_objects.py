@@ -1,11 +1,8 @@
 """A database depends on objects outside it, which the target can lack or have in another form."""
 
 import contextlib
-import subprocess
-import tempfile
 import time
 import uuid
-from pathlib import Path
 
 import pytest
 from psycopg.conninfo import make_conninfo
@@ -17,6 +14,7 @@ from tests.postgres.objects.databases import (
     TARGET,
     DatabasePair,
     execute_statements,
+    install_extension,
     open_connection,
     override_setting,
     parse_case,
@@ -85,16 +83,7 @@ def create_tablespace(servers, names, tablespace=None):
 @pytest.fixture
 def scheduler_extension(servers):
     """No bundled extension has a configuration table."""
-    with open_connection(servers.get_conninfo(SOURCE)) as connection:
-        ((share,),) = connection.execute("SELECT setting FROM pg_config WHERE name = 'SHAREDIR'")
-    with tempfile.TemporaryDirectory() as root, contextlib.ExitStack() as stack:
-        directory = Path(root + share, "extension")
-        directory.mkdir(parents=True)
-        (directory / "scheduler.control").write_text("default_version = '1'")
-        (directory / "scheduler--1.sql").write_text(EXTENSION_SCRIPT)
-        subprocess.run(["chmod", "--recursive", "a+rX", root], check=True)
-        for server in (SOURCE, TARGET, REFERENCE):
-            stack.enter_context(override_setting(servers, server, "extension_destdir", root))
+    with install_extension(servers, "scheduler", EXTENSION_SCRIPT):
         yield
 
 

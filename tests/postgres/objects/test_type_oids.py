@@ -1,9 +1,12 @@
 """Types keep their OIDs, which Django and SQLAlchemy cache for the life of a process."""
 
+import pytest
+
 from tests.postgres.objects.databases import (
     SOURCE,
     TARGET,
     DatabasePair,
+    install_extension,
     open_connection,
     parse_case,
 )
@@ -35,6 +38,28 @@ INSERT INTO plan (id) VALUES (1);
 INSERT INTO plan (id) VALUES (2) RETURNING plan::text
 INSERT INTO event VALUES ('{}') RETURNING tableoid::regclass::text
 SELECT summary::text FROM summary ORDER BY 1
+""")
+EXTENSION_SCRIPT = """
+CREATE TYPE unit AS ENUM ('meter', 'foot'); CREATE DOMAIN factor AS int;
+CREATE TABLE measure (units unit[] PRIMARY KEY); INSERT INTO measure VALUES ('{meter}'), ('{foot}');
+ALTER TABLE measure ADD factors factor[] DEFAULT '{1}';
+CREATE STATISTICS measure_values (mcv) ON units, factors FROM measure;
+CREATE MATERIALIZED VIEW summary AS TABLE measure; CREATE INDEX ON summary (factors);
+CREATE INDEX ON measure (cardinality(units));
+ANALYZE measure; GRANT ALL ON measure, summary TO PUBLIC;
+"""
+EXTENSION_CASE = parse_case("""
+-- setup
+CREATE EXTENSION hstore;
+
+-- superuser setup
+CREATE EXTENSION units;
+CREATE TABLE item (units unit[] REFERENCES measure); INSERT INTO item VALUES ('{foot}');
+
+-- check
+INSERT INTO measure VALUES ('{foot}')
+SET enable_seqscan = off; SELECT count(*) FROM measure WHERE cardinality(units) = 1
+SELECT summary::text FROM summary WHERE factors = '{1}' ORDER BY 1
 """)
 
 
@@ -79,3 +104,14 @@ def test_data_that_equals_an_oid_of_its_type_is_kept(servers, versions):
     pair = DatabasePair(servers, parse_case(script))
     pair.assert_move_succeeds("dump")
     pair.assert_equal_on_source_version(versions)
+
+
+@pytest.mark.parametrize("versions", [(15, 15)], indirect=True, ids=["15-15"])
+def test_types_keep_their_oids_if_an_extension_stores_values(servers):
+    """types-5."""
+    with install_extension(servers, "units", EXTENSION_SCRIPT):
+        pair = DatabasePair(servers, EXTENSION_CASE)
+        expected = read_type_oids(servers, SOURCE, pair)
+        pair.assert_move_succeeds("dump")
+    assert read_type_oids(servers, TARGET, pair) == expected
+    pair.assert_equal()

@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.session import SqlSession
 
 ALL_ROWS = "true"
@@ -40,6 +41,15 @@ FROM unnest(%s::text[]) name JOIN pg_class c ON c.oid = name::regclass,
     coalesce(CASE WHEN relispopulated THEN pg_relation_size(c.oid) END, 0) heap_bytes
 """
 """An unpopulated view cannot be read, and has dead rows if it was emptied during an import."""
+
+# TRUNCATE looks for foreign keys only if the table has triggers.
+_TRUNCATION = """
+LOCK ONLY {0};
+UPDATE pg_class SET relhastriggers = false WHERE oid = {1}::regclass;
+TRUNCATE ONLY {0};
+UPDATE pg_class c SET relhastriggers = EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid)
+WHERE oid = {1}::regclass
+"""
 
 BASE_TYPES = """
 domains(type_id, base_id) AS (
@@ -263,6 +273,11 @@ class SqlTable(Struct, frozen=True, omit_defaults=True):
         if self.key:
             return self.is_logged and self.is_key_logged
         return self.is_logged and all(column.has_exact_text for column in self.columns)
+
+
+def build_truncation(name: str) -> str:
+    """Return statements that empty a table of an import, whatever references it."""
+    return _TRUNCATION.format(name, quote_literal(name))
 
 
 async def read_tables(session: SqlSession) -> dict[str, SqlTable]:

@@ -7,11 +7,13 @@ import asyncio
 from collections.abc import Iterable, Mapping
 
 import msgspec
-import structlog
 
 from tenantshift.postgres.confinement import SUPPRESS_EVENT_TRIGGERS
+from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.schema.index_builds import IndexBuilder
 from tenantshift.postgres.schema.node_trees import replace_type_oids
 from tenantshift.postgres.schema.stored_values import ContainerType
+from tenantshift.postgres.schema.tables import build_truncation
 from tenantshift.postgres.session import SqlSession
 
 _CHANGES_QUERY = """
@@ -40,13 +42,16 @@ containers(oid, parts) AS (
 SELECT json_object_agg(oid, json_build_array(typtype, parts))::text
 FROM containers JOIN pg_type USING (oid) WHERE oid >= 16384 OR oid = 'regtype[]'::regtype
 """
-# Only an extension's script can have stored one.
-_STORED_VALUE_QUERY = """
-SELECT FROM pg_attribute WHERE attrelid >= 16384 AND CASE WHEN atttypid >= 16384 THEN atthasmissing
-    OR attrelid IN (SELECT starelid FROM pg_statistic)
-    OR attrelid IN (SELECT oid FROM pg_class WHERE relkind IN ('r', 'm'))
-        AND pg_relation_size(attrelid) > 0 END
-LIMIT 1
+_FILLED_TABLES_QUERY = """
+SELECT oid::regclass::text, relkind::text FROM pg_class
+WHERE CASE WHEN oid >= 16384 AND relkind IN ('r', 'm') THEN pg_relation_size(oid) > 0 END
+"""
+_SET_RELATION_KIND = "UPDATE pg_class SET relkind = '{}' WHERE oid = {}::regclass"
+_DELETE_CATALOG_VALUES = """
+DELETE FROM pg_statistic WHERE starelid >= 16384;
+DELETE FROM pg_statistic_ext_data;
+UPDATE pg_attribute SET atthasmissing = false, attmissingval = NULL
+WHERE attrelid >= 16384 AND atthasmissing
 """
 # The first column of each of these catalogs is an OID.
 _TREE_COLUMNS_QUERY = """
@@ -78,17 +83,10 @@ UNION ALL SELECT catalog, id, 'oid', format(condition, 'pg_type'::regclass::oid,
 ORDER BY 3 DESC
 """
 
-logger = structlog.get_logger()
 
-
-async def renumber_types(session: SqlSession, source_oids: str) -> None:
-    """`source_oids` is from `read_used_type_oids`. No other session may have used the database.
-
-    Change nothing if a value of such a type is already stored.
-    """
-    if await session.fetch_rows(_STORED_VALUE_QUERY):
-        logger.warning("type_oids_not_kept", database=session.info.dbname)
-        return
+async def renumber_types(session: SqlSession, builder: IndexBuilder, source_oids: str) -> None:
+    """`source_oids` is from `read_used_type_oids`. No other session may have used the database."""
+    await _delete_stored_values(session, builder)
     changes: dict[int, int] = dict(await session.fetch_rows(_CHANGES_QUERY, source_oids))
     required = set(changes.values())
     occupied = await session.fetch_rows(_EXISTING_OIDS_QUERY.format(_format_oids(required)))
@@ -99,6 +97,21 @@ async def renumber_types(session: SqlSession, source_oids: str) -> None:
     displacements = {oid: new_oid for (oid,), new_oid in zip(occupied, unused, strict=False)}
     await _replace_oids(session, displacements)
     await _replace_oids(session, {displacements.get(old, old): new for old, new in changes.items()})
+
+
+async def _delete_stored_values(session: SqlSession, builder: IndexBuilder) -> None:
+    """A value can contain the OID of its type. Only an extension's script has stored any.
+
+    The first round replaces the rows of such tables, and builds their suspended indexes.
+    """
+    for name, kind in await session.fetch_rows(_FILLED_TABLES_QUERY):
+        await builder.suspend_indexes(session, [name])  # TRUNCATE would evaluate their expressions.
+        await session.execute(
+            _SET_RELATION_KIND.format("r", quote_literal(name)),
+            build_truncation(name),
+            _SET_RELATION_KIND.format(kind, quote_literal(name)),
+        )
+    await session.execute(_DELETE_CATALOG_VALUES)
 
 
 def _format_oids(oids: Iterable[int]) -> str:

@@ -15,6 +15,7 @@ from tenantshift.postgres.partial_imports import PartialImports
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.environment import CollationCheck, check_environment
 from tenantshift.postgres.schema.groups import refuse_additional_members
+from tenantshift.postgres.schema.index_builds import IndexBuilder
 from tenantshift.postgres.schema.libraries import check_preloaded_libraries
 from tenantshift.postgres.schema.properties import apply_properties
 from tenantshift.postgres.schema.relation_oids import store_former_oids
@@ -341,7 +342,7 @@ class Import:
             session = await server.open_session(self._database, step.properties.client_encoding)
             with contextlib.closing(session):
                 await session.execute(*_SESSION_SETUP)
-                await renumber_types(session, step.type_oids)
+                await renumber_types(session, IndexBuilder(server, self._database), step.type_oids)
 
     async def _open_sessions(self) -> None:
         """Then give the database its properties, which also blocks other sessions."""

@@ -15,7 +15,7 @@ from tenantshift.postgres.confinement import ConfinedWriter, lend_tables
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.index_builds import IndexBuilder
 from tenantshift.postgres.schema.settings import read_owner_settings
-from tenantshift.postgres.schema.tables import ALL_ROWS, SqlTable
+from tenantshift.postgres.schema.tables import ALL_ROWS, SqlTable, build_truncation
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import row_queries
@@ -35,14 +35,6 @@ MIN_TRUNCATED_BYTES = 1 << 20
 MAX_REINSERTED_ROWS = 50_000  # in one statement
 
 _IDENTIFIER = re.compile(r'((?:"[^"]*")+)|[^".]+')
-# TRUNCATE looks for foreign keys only if the table has triggers.
-_TRUNCATION = """
-LOCK ONLY {0};
-UPDATE pg_class SET relhastriggers = false WHERE oid = {1}::regclass;
-TRUNCATE ONLY {0};
-UPDATE pg_class c SET relhastriggers = EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid)
-WHERE oid = {1}::regclass
-"""
 _PARTITION_CHECK = """
 DO $$ DECLARE is_violated bool; BEGIN
     EXECUTE pg_catalog.format('SELECT true FROM ONLY %s WHERE NOT (%s)', {oid}::regclass,
@@ -175,7 +167,7 @@ class TargetWriter:
         await self._suspend_indexes([table])
         is_ordinary = not table.routing_parent and table.name not in LARGE_OBJECT_TABLES
         if is_ordinary and table.size.size_bytes >= MIN_TRUNCATED_BYTES:
-            await self._admin.execute(_TRUNCATION.format(table.name, quote_literal(table.name)))
+            await self._admin.execute(build_truncation(table.name))
         else:
             await binary_copy.fetch_fields(self._admin, build_deletion(table, ALL_ROWS))
 
