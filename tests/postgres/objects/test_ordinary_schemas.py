@@ -154,11 +154,7 @@ def test_late_row_gets_its_index_entry(servers, script):
         ("RETURN $1 || current_setting('Work_Mem')", ""),
         ("LANGUAGE plpgsql AS $$ BEGIN RETURN $1 || current_setting('Work_Mem'); END $$", ""),
         ("RETURN $1 || current_setting($2)", "work_mem"),
-        pytest.param(
-            "RETURN $1 || current_setting('work_' || $2)",
-            "mem",
-            marks=pytest.mark.xfail(reason="pgcopy-10", raises=AssertionError),
-        ),
+        ("RETURN $1 || current_setting('work_' || $2)", "mem"),
     ],
     ids=["sql_body", "plpgsql", "argument", "computed_name"],
 )
@@ -186,11 +182,7 @@ def test_index_that_reads_a_setting_by_name_keeps_its_entries(servers, body, arg
     ("setting", "value"),
     [
         ("work_mem", "5MB"),
-        pytest.param(
-            "statement_timeout",
-            "1h",
-            marks=pytest.mark.xfail(reason="last-1", raises=AssertionError),
-        ),
+        ("statement_timeout", "1h"),
     ],
 )
 def test_index_that_names_a_setting_in_a_default_keeps_its_entries(servers, setting, value):

@@ -51,14 +51,16 @@ def accept_difference(servers, pair, name):
         SEARCH.format("running dogs"),
         SEARCH.format("the dog"),
         LATE_SALES,
-        pytest.param(
-            SEARCH.format("the tree"),
-            marks=pytest.mark.xfail(reason="journal 14: additional GIN entries", strict=True),
-        ),
+        SEARCH.format("the tree"),
+        SALES.format(*PROCEDURAL, "(get_day(sold_at))")
+        + "ALTER DATABASE :database SET enable_indexscan = off;"
+        + "ALTER DATABASE :database SET enable_bitmapscan = off;"
+        + "ALTER DATABASE :database SET random_page_cost = 1000",
     ],
     ids=[
         *("btree", "hash", "missing_rows", "additional_rows", "secured", "citext"),
         *("gin", "gist", "text_search", "additional_lexeme", "late_rows", "same_initial"),
+        "disabled_index_scans",
     ],
 )
 def test_index_that_was_written_under_other_settings_is_refused(servers, script):

@@ -57,16 +57,21 @@ SELECT indexrelid::regclass::text, indrelid::int8, EXISTS (
         OR refclassid IN ('pg_operator'::regclass, 'pg_type'::regclass)))
 FROM pg_index WHERE NOT indisready ORDER BY pg_relation_size(indrelid) DESC, indexrelid
 """
-# Each row has a catalog change for the duration of the builds, and its reverse.
+# Each row has a catalog change for the duration of the builds, and its reverse. A function that
+# only others can call during a build keeps their settings.
 _ADJUSTMENTS_QUERY = f"""
--- Since version 17, REINDEX replaces search_path, but a function's own setting still applies.
 SELECT
-    format(statement, format('array_append(proconfig, %%L)', %s::text), array_agg(oid)),
+    format(statement, format('array_append(proconfig, %%L)', added), array_agg(oid)),
     format(statement, 'nullif(trim_array(proconfig, 1), ARRAY[]::text[])', array_agg(oid))
-FROM pg_proc, concat('UPDATE pg_proc SET proconfig = %%s WHERE oid = ANY(%%L)') statement
-WHERE current_setting('server_version_num')::int >= 170000 AND oid IN ({_INTERPRETED_FUNCTIONS})
-    AND NOT EXISTS (SELECT FROM unnest(proconfig) item WHERE starts_with(item, 'search_path='))
-GROUP BY statement
+FROM pg_proc, unnest(%s::text[]) added,
+    concat('UPDATE pg_proc SET proconfig = %%s WHERE oid = ANY(%%L)') statement
+WHERE oid IN ({_INTERPRETED_FUNCTIONS}) AND oid IN (
+        SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND classid <> ALL(
+            '{{pg_proc, pg_rewrite, pg_trigger, pg_policy, pg_attrdef}}'::regclass[]))
+    AND NOT EXISTS (
+        SELECT FROM unnest(proconfig) item
+        WHERE split_part(item, '=', 1) = split_part(added, '=', 1))
+GROUP BY statement, added
 """
 _REQUIRED_MEMORY = re.compile(r"memory required is (\d+) MB, maintenance_work_mem")
 
@@ -118,7 +123,13 @@ class IndexBuilder:
         """
         if not self.has_suspended_indexes and not analyzed_tables:
             return
-        settings = await read_owner_settings(self._server, self._database, admin_session)
+        settings, function_values = await read_owner_settings(
+            self._server, self._database, admin_session
+        )
+        if (
+            admin_session.major_version >= 17
+        ):  # REINDEX replaces the path, unless a function sets it.
+            function_values["search_path"] = settings["search_path"]
         rows = await admin_session.fetch_rows(_SUSPENDED_INDEXES_QUERY)
         indexes = [_SuspendedIndex(*row) for row in rows]
         borrowers = {oid: role for loan in loans.values() for oid, role in loan.items()}
@@ -135,7 +146,7 @@ class IndexBuilder:
             while remaining_names:
                 await _analyze_table(session, remaining_names.popleft(), settings)
 
-        async with _adjust_catalogs(admin_session, settings["search_path"]):
+        async with _adjust_catalogs(admin_session, function_values):
             await gather_all(map(build_remaining_indexes, build_sessions))
             # A query locks every index of its tables, so concurrent builds could deadlock.
             for index in indexes:
@@ -154,9 +165,12 @@ class IndexBuilder:
 
 
 @contextlib.asynccontextmanager
-async def _adjust_catalogs(admin_session: SqlSession, search_path: str) -> AsyncIterator[None]:
+async def _adjust_catalogs(
+    admin_session: SqlSession, function_values: Mapping[str, str]
+) -> AsyncIterator[None]:
     """After an error the changes remain, because the database will be dropped."""
-    adjustments = await admin_session.fetch_rows(_ADJUSTMENTS_QUERY, f"search_path={search_path}")
+    items = [f"{name}={value}" for name, value in function_values.items()]
+    adjustments = await admin_session.fetch_rows(_ADJUSTMENTS_QUERY, items)
     await admin_session.execute(*(statement for statement, _ in adjustments))
     yield
     await admin_session.execute(*(reverse for _, reverse in adjustments))

@@ -6,10 +6,16 @@ depend on them, so index entries must be computed with the values that the appli
 
 import re
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from tenantshift.postgres.catalog_text import has_invalid_bytes, restore_bytes
 from tenantshift.postgres.ownership import OWNER_EXPRESSION
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.schema.setting_readers import (
+    SETTING_READERS_QUERY,
+    UNREPRODUCIBLE_SETTINGS,
+    build_constant_pattern,
+)
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
 
@@ -45,52 +51,67 @@ RESULT_SETTINGS = (
 )
 """The built-in settings on which the value of an expression can depend."""
 _APPLIED_SETTINGS = {name.lower() for name in (*RESULT_SETTINGS, "maintenance_work_mem")}
-# The excluded settings control the agent's session, or cannot change within it. A node tree has a
-# constant's bytes as numbers, and printing it as SQL would lock tables.
+_SESSION_SETTINGS_QUERY = """
+SELECT lower(name), source IN ('client', 'session') FROM pg_settings
+WHERE context = 'user' AND name <> ALL(%s)
+"""
 _IS_NAMED_QUERY = """
-SELECT FROM (SELECT %s::text, %s::text) patterns(word, bytes), pg_settings
-WHERE lower(name) = word AND source NOT IN ('client', 'session')
-    AND name !~ 'transaction_|tablespace|^temp_buffers$' AND (
-    EXISTS (SELECT FROM pg_index WHERE concat(indexprs, indpred) ~ bytes) OR EXISTS (
-        SELECT FROM pg_proc WHERE oid >= 16384
-            AND (prosrc ~* word OR concat(prosqlbody, proargdefaults) ~ bytes)))
+SELECT FROM (SELECT %s::text, %s::text) patterns(word, bytes)
+WHERE EXISTS (SELECT FROM pg_index WHERE concat(indexprs, indpred) ~ bytes) OR EXISTS (
+    SELECT FROM pg_proc WHERE oid >= 16384
+        AND (prosrc ~* word OR concat(prosqlbody, proargdefaults) ~ bytes))
 """
 _USER_SCHEMA = re.compile(r'(^|,)\s*(?:"\$user"|\$user)\s*(?=,|$)')
 
 
+class OwnerSettings(NamedTuple):
+    """Each mapping is by lowercase name."""
+
+    statement_values: dict[str, str]
+    function_values: dict[str, str]
+    """These would control an agent's own statement, as a timeout does. Set them only within it."""
+
+
 async def _is_setting_named(session: SqlSession, name: str) -> bool:
-    """Whether a function or an index contains `name`, and an agent's session may apply it."""
-    byte_pattern = " ".join(f"({ord(item.lower())}|{ord(item.upper())})" for item in name)
-    return bool(await session.fetch_rows(_IS_NAMED_QUERY, name.lower(), byte_pattern))
+    """Whether a function or an index contains `name`."""
+    return bool(await session.fetch_rows(_IS_NAMED_QUERY, name, build_constant_pattern(name)))
 
 
 async def read_owner_settings(
     server: PostgresServer, database: str, session: SqlSession
-) -> dict[str, str]:
-    """Return the settings of a session of the owner of `database`, by lowercase name.
+) -> OwnerSettings:
+    """Return the settings of a session of the owner of `database`.
 
     If that role owns no relation, the login role that owns the most relations replaces it.
-    Of the built-in settings, only `RESULT_SETTINGS`, an index build's memory and those that a
-    function names count. `"$user"` in `search_path` is replaced with the owner's name. `session`
-    is connected to `database`.
+    Unless an index reads a setting, the only built-in ones are `RESULT_SETTINGS`, an index build's
+    memory and those that a function names. `"$user"` in `search_path` is replaced with the owner's
+    name. `session` is connected to `database`.
     """
-    defaults = await server.read_default_settings()
+    defaults = {n.lower(): value for n, value in (await server.read_default_settings()).items()}
     ((owner_name, items),) = await server.fetch_rows(_SETTINGS_QUERY, database)
-    settings = {name.lower(): defaults[name] for name in OVERRIDDEN_SETTINGS}
-    for name, _, value in (item.partition("=") for item in items):
-        if (
-            "." in name
-            or name.lower() in _APPLIED_SETTINGS
-            or await _is_setting_named(session, name)
-        ):
-            settings[name.lower()] = value
+    own_values = {name.lower(): value for name, _, value in (i.partition("=") for i in items)}
+    settings = {name: defaults[name] for name in map(str.lower, OVERRIDDEN_SETTINGS)}
+    settings |= {n: value for n, value in own_values.items() if "." in n or n in _APPLIED_SETTINGS}
+    function_values = {}
+    has_reader = bool(await session.fetch_rows(f"SELECT FROM ({SETTING_READERS_QUERY}) readers"))
+    if others := (defaults.keys() if has_reader else own_values.keys()) - settings.keys():
+        rows = await session.fetch_rows(_SESSION_SETTINGS_QUERY, list(UNREPRODUCIBLE_SETTINGS))
+        for name, is_overridden in (row for row in rows if row[0] in others):
+            if is_overridden and has_reader:
+                function_values[name] = own_values.get(name, defaults[name])
+            elif (
+                not is_overridden
+                and name in own_values
+                and (has_reader or await _is_setting_named(session, name))
+            ):
+                settings[name] = own_values[name]
     for name, value in settings.items():
         if has_invalid_bytes(value):
             original = restore_bytes(value)
             (settings[name],) = await server.fetch_column(_DECODING_QUERY, original, database)
     owner = quote_identifier(owner_name)
     settings["search_path"] = _USER_SCHEMA.sub(lambda m: m[1] + owner, settings["search_path"])
-    return settings
+    return OwnerSettings(settings, function_values)
 
 
 def build_setting_statement(settings: Mapping[str, str], is_local: bool) -> str:

@@ -222,7 +222,7 @@ class Export:
             server, database, properties, self._schema_session, self._sender, self._is_dumped
         )
         settings = await read_owner_settings(server, database, self._session)
-        reader = SourceReader(self._session, settings["search_path"])
+        reader = SourceReader(self._session, settings.statement_values["search_path"])
         await reader.prepare_session()
         self._rounds = RoundCopier(self._session, reader, schema, self._stream, self._sender)
         self._cleanup.callback(self._rounds.close)

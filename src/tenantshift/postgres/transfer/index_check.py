@@ -10,7 +10,7 @@ from collections.abc import Mapping
 
 import structlog
 
-from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.schema.settings import OwnerSettings, build_setting_statement
 from tenantshift.postgres.schema.tables import ALL_ROWS, COMPILED_LANGUAGES
 from tenantshift.postgres.schema.unsupported import format_acceptance_fix, read_accepted_differences
 from tenantshift.postgres.session import SqlError, SqlSession
@@ -70,6 +70,25 @@ WHERE relkind IN ('r', 'm') AND relpersistence <> 't' AND relispopulated AND ind
     JOIN pg_proc p ON (p.tableoid, p.oid) = (refclassid, refobjid) OR p.oid = oprcode
     WHERE classid = 'pg_class'::regclass AND objid >= 16384 AND prolang NOT IN {COMPILED_LANGUAGES})
 """
+# Only the ASCII words, because the file's encoding need not be the database's.
+_STOP_WORDS_QUERY = r"""
+SELECT ARRAY(
+    SELECT DISTINCT word FROM pg_config, pg_ts_dict d,
+        concat(setting, '/tsearch_data/',
+            substring(dictinitoption FROM '(?i)\mstopwords = ''?(\w+)'), '.stop') path,
+        regexp_split_to_table(encode(
+            pg_read_binary_file(path, 0, (pg_stat_file(path, true)).size), 'escape'), '\s') word
+    WHERE name = 'SHAREDIR' AND word ~ '^[a-z]+$' AND d.oid = ANY(ARRAY(
+        SELECT mapdict FROM pg_ts_config_map JOIN pg_ts_config c ON c.oid = mapcfg
+        WHERE cfgname = split_part(
+            coalesce(%s::text, current_setting('default_text_search_config')), '.', -1))))
+"""
+_LOOKUP_SETTINGS = {
+    "enable_seqscan": "off",
+    "enable_indexscan": "on",
+    "enable_bitmapscan": "on",
+    "gin_fuzzy_search_limit": "0",
+}
 
 logger = structlog.get_logger()
 
@@ -106,13 +125,13 @@ def _build_probe_query(scan: str, lookup: str, key: str, operator: str) -> str:
                 AND CASE WHEN t.ctid = g.tenantshift_ctid THEN true END OFFSET 0) END"""
 
 
-def _build_initials_query(lookup: str, key: str) -> str:
-    """Select a row that the index finds by a letter with which none of its lexemes begins.
+def _build_initials_query(lookup: str, key: str, stop_words: list[str]) -> str:
+    """Select a row that the index finds by an initial or a stop word that its lexemes lack.
 
-    No SQL lists an index's entries, but this reveals additional ones, such as stop words.
+    No SQL lists an index's entries, but this reveals additional ones.
     """
     condition = f"{key} {_TEXT_SEARCH_OPERATOR} g.tenantshift_prefix"
-    prefixes = ",".join(f"{letter}:*" for letter in string.ascii_lowercase)
+    prefixes = ",".join([*(f"{letter}:*" for letter in string.ascii_lowercase), *stop_words])
     return f"""
         SELECT FROM pg_catalog.unnest('{{{prefixes}}}'::tsquery[]) g(tenantshift_prefix)
         WHERE CASE WHEN {_ELAPSED_TIME} < interval '{MIN_PROBE_SECONDS} s' THEN EXISTS (
@@ -122,41 +141,56 @@ def _build_initials_query(lookup: str, key: str) -> str:
 
 
 def _build_mismatch_query(
-    source: str, predicate: str, keys: list[list[str]], probed_keys: list[list[str]], path: str
+    source: str,
+    predicate: str,
+    keys: list[list[str]],
+    probed_keys: list[list[str]],
+    stop_words: list[str],
+    late_settings: Mapping[str, str],
 ) -> str:
-    """The range of `ctid` and the CASE keep `scan` from using the index."""
+    """The range of `ctid` and the CASE keep `scan` from using the index.
+
+    The query sets `late_settings` when it has been planned, and its timeout has started.
+    """
     scan = f"FROM {source} t WHERE t.ctid >= '(0,0)'::tid AND CASE WHEN {predicate} THEN true END"
     lookup = f"FROM {source} t WHERE {predicate}"
     queries = [_build_key_query(scan, lookup, keys)] if keys else []
     queries += [_build_probe_query(scan, lookup, key, call) for key, call in probed_keys]
     text_keys = [key for key, call in probed_keys if call == _TEXT_SEARCH_OPERATOR]
-    queries += [_build_initials_query(lookup, key) for key in text_keys]
+    queries += [_build_initials_query(lookup, key, stop_words) for key in text_keys]
     if predicate != ALL_ROWS:
         count = "SELECT pg_catalog.count(*)"
         queries.append(f"SELECT WHERE ({count} {scan}) <> ({count} {lookup})")
+    assignments = build_setting_statement(late_settings, is_local=True)
     return f"""
         SELECT FROM ({" UNION ALL ".join(queries)} OFFSET 0) mismatches
-        WHERE (SELECT pg_catalog.set_config('search_path', {quote_literal(path)}, true)) IS NOT NULL
+        WHERE (SELECT true FROM ({assignments}) settings)
         LIMIT 1"""
 
 
 async def refuse_irreproducible_indexes(
-    session: SqlSession, reader: SourceReader, settings: Mapping[str, str]
+    session: SqlSession, reader: SourceReader, owner_settings: OwnerSettings
 ) -> None:
-    """Run in the first snapshot. `settings` is from `read_owner_settings`."""
+    """Run in the first snapshot."""
     await session.execute("SAVEPOINT catalogs")  # Printing an expression can lock its table.
     indexes = await session.fetch_rows(_INDEXES_QUERY)
     await session.execute("ROLLBACK TO catalogs", "RELEASE catalogs")
     accepted = await read_accepted_differences(session) if indexes else set()
     # The query's literals are in the standard form.
-    settings = dict(settings) | {"standard_conforming_strings": "on", "enable_seqscan": "off"}
-    settings["gin_fuzzy_search_limit"] = "0"
+    settings = owner_settings.statement_values | {"standard_conforming_strings": "on"}
+    settings |= _LOOKUP_SETTINGS
+    late_settings = owner_settings.function_values | {"search_path": settings["search_path"]}
+    late_settings.pop("gin_fuzzy_search_limit", None)
+    configuration = settings.get("default_text_search_config")
+    stop_words = await session.fetch_value(_STOP_WORDS_QUERY, configuration) if indexes else []
     for index, table, predicate, size_bytes, keys, probed_keys in indexes:
         difference = f"index:{index}"
         if (not keys and not probed_keys and predicate == ALL_ROWS) or difference in accepted:
             continue
         source = reader.get_source(table)
-        query = _build_mismatch_query(source, predicate, keys, probed_keys, settings["search_path"])
+        query = _build_mismatch_query(
+            source, predicate, keys, probed_keys, stop_words, late_settings
+        )
         timeout = f"{MIN_TIMEOUT_SECONDS + size_bytes // MIN_BYTES_PER_SECOND}s"
         try:
             has_mismatch = await reader.has_row(

@@ -6,12 +6,13 @@ that it names; without one, the rows with a new version. The last round runs und
 
 import asyncio
 import contextlib
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 
 from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import gather_all, gather_pair
 from tenantshift.postgres.binary_copy import fetch_fields, format_copy_out
+from tenantshift.postgres.schema.settings import OwnerSettings
 from tenantshift.postgres.schema.tables import (
     VERSIONS_HASH_QUERY,
     SqlTable,
@@ -76,9 +77,8 @@ class RoundCopier:
         return asyncio.get_running_loop().time() - self._round_started_at - self.last_round_seconds
 
     async def copy_everything(
-        self, footprint: Footprint, original_name: str | None, settings: Mapping[str, str]
+        self, footprint: Footprint, original_name: str | None, settings: OwnerSettings
     ) -> None:
-        """`settings` is from `read_owner_settings`."""
         self._versions_hash = await self._begin_round()
         await self._reader.check_relations_unchanged()
         if self._stream:

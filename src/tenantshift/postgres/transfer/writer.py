@@ -301,9 +301,9 @@ class TargetWriter:
             await self._confined.drop_view()
 
     async def _run_confined(self, relation: AdjustedRelation, statement: str) -> None:
-        self._settings = self._settings or await read_owner_settings(
-            self._server, self._database, self._admin
-        )
+        if self._settings is None:
+            settings = await read_owner_settings(self._server, self._database, self._admin)
+            self._settings = settings.statement_values | settings.function_values
         await self._confined.execute(
             relation.role, self._settings, relation.name, relation.oid, statement
         )

@@ -1,0 +1,115 @@
+"""An index's functions get the application's settings, and the agents' statements do not."""
+
+import pytest
+
+from tests.postgres.objects.databases import REFERENCE, SOURCE, TARGET, DatabasePair, parse_case
+
+TABLE_SETUP = """
+CREATE TABLE note (id int PRIMARY KEY); INSERT INTO note SELECT generate_series(1, 3000);
+CREATE INDEX by_tag ON note (tag(id));
+"""
+OWNER_VALUES = {
+    "statement_timeout": "1h",
+    "lock_timeout": "1min",
+    "idle_in_transaction_session_timeout": "2h",
+    "default_transaction_isolation": "serializable",
+    "synchronous_commit": "local",
+    "work_mem": "5MB",
+}
+HARMFUL_VALUES = {
+    "session_replication_role": "local",
+    "default_table_access_method": "other_heap",
+    "default_transaction_read_only": "on",
+    "exit_on_error": "on",
+    "track_counts": "off",
+    "application_name": "other",
+    "client_encoding": "LATIN1",
+    "enable_tidscan": "off",
+}
+
+
+@pytest.fixture(scope="module")
+def versions():
+    return {SOURCE: 15, TARGET: 17, REFERENCE: 15}
+
+
+def move_with_late_row(servers, script, tags):
+    """`tags` has the keys of the rows 0 and 1, which the index must find."""
+    pair = DatabasePair(servers, parse_case(script))
+    with pair.pause_before_freeze("stream") as operation_id:
+        pair.write_to_both("BEGIN READ WRITE; INSERT INTO note VALUES (0); COMMIT")
+    move = pair.finish_move(operation_id)
+    assert move["phase"] == "succeeded", move["error"]
+    query = f"SELECT count(*) = 2 FROM note WHERE tag(id) IN {tags!r}"
+    pair.write_to_tenant(f"DO $$ BEGIN SET LOCAL enable_seqscan = off; ASSERT ({query}); END $$")
+    return pair
+
+
+def test_index_that_reads_the_settings_of_an_agent_keeps_its_entries(servers):
+    """pgcopy-10 and last-1."""
+    calls = ", ".join(f"current_setting(reverse('{name[::-1]}'))" for name in OWNER_VALUES)
+    script = "-- setup\n" + "".join(
+        f"ALTER DATABASE :database SET {name} = '{value}'; SET {name} = '{value}';"
+        for name, value in OWNER_VALUES.items()
+    )
+    script += f"""
+    CREATE FUNCTION get_suffix() RETURNS text LANGUAGE sql AS $$ SELECT concat({calls}) $$;
+    CREATE FUNCTION tag(int) RETURNS text IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN $1 || Get_Suffix (); END'; {TABLE_SETUP}"""
+    suffix = "".join(OWNER_VALUES.values())
+    move_with_late_row(servers, script, (f"0{suffix}", f"1{suffix}"))
+
+
+def test_timeout_of_the_owner_does_not_cancel_an_index_build(servers):
+    script = """-- setup
+    CREATE FUNCTION tag(int) RETURNS text IMMUTABLE
+        RETURN concat($1, pg_sleep(2.5), current_setting('statement_timeout'));
+    CREATE TABLE note (id int); CREATE INDEX ON note (tag(id));
+    DO $$ BEGIN SET statement_timeout = '2s'; INSERT INTO note VALUES (1); RESET ALL; END $$;
+    ALTER ROLE tenant_owner IN DATABASE :database SET statement_timeout = '2s'"""
+    DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")
+
+
+def test_nested_function_keeps_the_path_of_its_caller(servers):
+    """nested-path."""
+    script = f"""-- setup
+    CREATE SCHEMA private;
+    CREATE FUNCTION private.get_name() RETURNS text RETURN 'private';
+    CREATE FUNCTION public.get_name() RETURNS text RETURN 'public';
+    CREATE FUNCTION get_suffix() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN get_name(); END';
+    CREATE FUNCTION tag(int) RETURNS text IMMUTABLE SET search_path = private
+        RETURN $1 || public.get_suffix(); {TABLE_SETUP}"""
+    move_with_late_row(servers, script, ("0private", "1private"))
+
+
+def test_settings_that_a_function_names_do_not_control_the_copy(servers):
+    script = f"""-- setup
+    CREATE FUNCTION list_names() RETURNS text RETURN '{" ".join(HARMFUL_VALUES)}';
+    CREATE FUNCTION tag(int) RETURNS text IMMUTABLE RETURN $1 || current_setting('enable_tidscan');
+    SET enable_tidscan = off; {TABLE_SETUP} CREATE TABLE event (name text);
+    CREATE FUNCTION log_event() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN INSERT INTO event VALUES ('é'); RETURN NULL; END $$;
+    CREATE TRIGGER logged AFTER INSERT ON note FOR EACH ROW EXECUTE FUNCTION log_event();"""
+    script += "\n-- superuser setup\n"
+    script += "CREATE ACCESS METHOD other_heap TYPE TABLE HANDLER heap_tableam_handler;"
+    script += "".join(
+        f"ALTER DATABASE :database SET {n} = {v!r};" for n, v in HARMFUL_VALUES.items()
+    )
+    pair = move_with_late_row(servers, script, ("0off", "1off"))
+    pair.write_to_tenant("DO $$ BEGIN ASSERT (TABLE event) = 'é'; END $$")
+
+
+@pytest.mark.parametrize(
+    ("setting", "body"),
+    [
+        ("temp_buffers", "RETURN current_setting('temp_buffers')"),
+        ("transaction_isolation", "LANGUAGE sql AS $$ SELECT current_setting('{}') $$"),
+    ],
+)
+def test_index_that_reads_an_unreproducible_setting_is_refused(servers, setting, body):
+    script = f"""-- setup
+    CREATE FUNCTION get_suffix() RETURNS text {body.format(setting)};
+    CREATE FUNCTION tag(int) RETURNS text IMMUTABLE RETURN $1 || get_suffix(); {TABLE_SETUP}"""
+    pair = DatabasePair(servers, parse_case(script))
+    assert setting in pair.get_blocked_reason()
+    pair.assert_move_is_refused("dump", "public.by_tag")
