@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 import random
 import select
-import socket
-import struct
 import subprocess
 import threading
 import time
@@ -20,7 +18,6 @@ from tests.postgres.external_server import add_external_server, run_external_ser
 from tests.postgres.poolers import (
     POOLER,
     find_pgbouncer_process,
-    get_pooler_address,
     list_sidecars,
     open_mock_source,
 )
@@ -56,22 +53,6 @@ def cluster(create_cluster):
 @pytest.fixture
 def tenant(cluster):
     return cluster.create_tenants("db-0", file_count=0)[0]
-
-
-@pytest.mark.xfail(reason="journal 36", raises=psycopg.OperationalError)
-def test_move_of_a_tenant_with_its_own_types_refuses_no_login(cluster, tenant):
-    """A login in progress prolongs the refusals to `LOGIN_TIMEOUT_SECONDS`."""
-    url, password = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster)
-    with connect_to_tenant(cluster, tenant) as connection:
-        connection.execute("CREATE TYPE state AS ENUM ('open')")
-    with socket.create_connection(get_pooler_address(cluster).split(":")) as slow_client:
-        body = f"\0\3\0\0user\0tenant_owner\0database\0{tenant}\0\0".encode()
-        slow_client.sendall(struct.pack("!I", len(body) + 4) + body)
-        slow_client.recv(1)
-        with cluster.start_command("move", tenant, "--to=db-1") as move:
-            while move.poll() is None:
-                psycopg.connect(url, password=password).close()
-                time.sleep(0.05)
 
 
 @pytest.mark.xfail(reason="silent-pgbouncer", raises=TimeoutError)

@@ -4,6 +4,7 @@ import contextlib
 import os
 import socket
 import struct
+import time
 
 import psycopg
 import pytest
@@ -17,6 +18,7 @@ from tests.postgres.poolers import (
     POOLER,
     get_pooler_address,
     list_sidecars,
+    open_mock_source,
     pause_processes,
     wait_for_refusal,
 )
@@ -41,21 +43,55 @@ def cluster(create_shared_cluster):
     return create_postgres_cluster(create_shared_cluster, app_server_count=0, pgbouncer=pgbouncer)
 
 
-def test_stalled_login_does_not_keep_a_moved_tenant_disabled(cluster):
-    (tenant,) = cluster.create_tenants("db-0", file_count=0)
-    with connect_to_tenant(cluster, tenant) as connection:
-        connection.execute("CREATE TYPE state AS ENUM ('open')")  # The move disconnects clients.
-    host, port = get_pooler_address(cluster).split(":")
-    with socket.create_connection((host, port)) as stalled_client:
+@contextlib.contextmanager
+def stall_login(cluster, tenant):
+    with socket.create_connection(get_pooler_address(cluster).split(":")) as stalled_client:
         body = f"\0\3\0\0user\0tenant_owner\0database\0{tenant}\0\0".encode()
         stalled_client.sendall(struct.pack("!I", len(body) + 4) + body)
         assert stalled_client.recv(1) == b"R"
-        cluster.run_json("move", tenant, "--to=db-1")
-        with connect_to_server(cluster, "db-1", tenant) as connection:
-            expected = fetch_value(connection, f"SELECT {COPY_IDENTITY}")
-        wait_until(lambda: list_pooler_routes(cluster)[tenant]["paused"] == 0, "it is resumed")
+        yield
+
+
+async def test_stalled_login_does_not_keep_a_disconnected_tenant_disabled(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    (other,) = cluster.create_tenants("db-1", file_count=0)
+    connect_to_tenant(cluster, tenant).close()
+    with connect_to_server(cluster, "db-1", other) as connection:
+        expected = fetch_value(connection, f"SELECT {COPY_IDENTITY}")
+        location = DatabaseLocation(
+            "127.0.0.1",
+            connection.info.port,
+            other,
+            2,
+            1,
+            types_epoch=2,
+            major_version=MAJOR_VERSION,
+        )
+    with stall_login(cluster, tenant):
+        async with open_mock_source(cluster) as source:
+            assert await source.pause_tenant(tenant, epoch=1)
+            source.end_cutovers(location)
+
+        def is_available():
+            route = list_pooler_routes(cluster)[tenant]
+            return (route["database"], route["paused"], route["disabled"]) == (other, 0, 0)
+
+        wait_until(is_available, "it is resumed and enabled")
         with connect_to_tenant(cluster, tenant) as connection:
             assert fetch_value(connection, f"SELECT {COPY_IDENTITY}") == expected
+
+
+def test_move_of_a_tenant_with_its_own_types_refuses_no_login(cluster):
+    """orm-1. A login in progress would prolong any refusals."""
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    url, password = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster)
+    with connect_to_tenant(cluster, tenant) as connection:
+        connection.execute("CREATE TYPE state AS ENUM ('open')")
+    with stall_login(cluster, tenant), cluster.start_command("move", tenant, "--to=db-1") as move:
+        while move.poll() is None:
+            psycopg.connect(url, password=password).close()
+            time.sleep(0.05)
+    assert cluster.get_tenants()[tenant]["server"] == "db-1"
 
 
 def test_session_cutover_that_meets_a_long_transaction_resumes_and_keeps_it(cluster):

@@ -24,7 +24,6 @@ from tenantshift.postgres.schema.libraries import check_preloaded_libraries
 from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.schema.tablespaces import read_used_tablespaces
-from tenantshift.postgres.schema.type_oids import find_changing_type
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.transfer.trial_restore import TrialRestorer
@@ -80,7 +79,7 @@ class Preflight:
             with contextlib.closing(await self._server.open_session(database)) as session:
                 features = await read_required_features(session)
                 findings = await self._find_source_problems(session, database)
-                cause = await _find_disconnection_cause(self._server, session, database)
+                cause = await _find_disconnection_cause(self._server, database)
                 if not include_requirements:
                     return preflight.DatabaseFacts(findings, features, disconnection_cause=cause)
                 requirements = await self._read_requirements(session, database, features)
@@ -162,13 +161,11 @@ class Preflight:
         return sorted(accepted)
 
 
-async def _find_disconnection_cause(
-    server: PostgresServer, session: SqlSession, database: str
-) -> str | None:
+async def _find_disconnection_cause(server: PostgresServer, database: str) -> str | None:
     settings = (await read_properties(server, database)).settings.get("", [])
     if f"{POOL_MODE_SETTING}={PoolMode.SESSION}" in settings:
         return "it has session pooling"
-    return await find_changing_type(session)
+    return None
 
 
 async def _convert_refusal(check: Awaitable[object]) -> list[Finding]:

@@ -1,9 +1,7 @@
 """A tenant's clients can log in after a move, and a move gives nobody else any access."""
 
-import contextlib
 import json
 
-import psycopg
 import pytest
 from psycopg.types import TypeInfo
 from psycopg.types.composite import CompositeInfo, register_composite
@@ -251,32 +249,29 @@ def test_replication_role_is_neither_reported_nor_synchronized(cluster, tenant):
 
 
 @pytest.mark.parametrize(
-    ("statement", "cause"),
+    "statement",
     [
-        ("CREATE TABLE item (id int PRIMARY KEY, tags text[]); CREATE VIEW v AS TABLE item", None),
-        ("CREATE TYPE mood AS ENUM ('calm')", "it has the type public.mood"),
-        ("CREATE EXTENSION pg_trgm; CREATE EXTENSION btree_gist", None),
-        ("CREATE EXTENSION pg_trgm; CREATE TABLE item (key gtrgm)", "extension pg_trgm"),
-        ("CREATE EXTENSION hstore", "extension hstore"),
-        (
-            "CREATE FUNCTION list_notes() RETURNS SETOF note LANGUAGE sql AS 'TABLE note'",
-            "row type",
-        ),
-        ("CREATE VIEW document AS SELECT to_jsonb(note) FROM note", "the row type of public.note"),
-        ("CREATE TABLE item (types regtype[])", "a regtype column"),
-        ("CREATE TABLE tag (types text DEFAULT '{note}'::regtype[])", "regtype[] constant"),
-        ("CREATE VIEW v AS SELECT pg_typeof(1), 'int4'::regtype", None),
+        "CREATE TABLE item (id int PRIMARY KEY, tags text[]); CREATE VIEW v AS TABLE item",
+        "CREATE TYPE mood AS ENUM ('calm')",
+        "CREATE EXTENSION pg_trgm; CREATE EXTENSION btree_gist",
+        "CREATE EXTENSION pg_trgm; CREATE TABLE item (key gtrgm)",
+        "CREATE EXTENSION hstore",
+        "CREATE FUNCTION list_notes() RETURNS SETOF note LANGUAGE sql AS 'TABLE note'",
+        "CREATE VIEW document AS SELECT to_jsonb(note) FROM note",
+        "CREATE TABLE item (types regtype[])",
+        "CREATE TABLE tag (types text DEFAULT '{note}'::regtype[])",
+        "CREATE VIEW v AS SELECT pg_typeof(1), 'int4'::regtype",
     ],
 )
-def test_only_a_tenant_with_its_own_types_has_to_reconnect(cluster, tenant, statement, cause):
+def test_tenant_keeps_its_connections_and_type_oids(cluster, tenant, statement):
+    query = "SELECT oid, typname, typarray FROM pg_type WHERE oid >= 16384 ORDER BY 1"
     with tenant.connect() as connection:
         connection.execute(statement)
+        expected_types = connection.execute(query).fetchall()
         plan = cluster.run_command("move", tenant.name, f"--to={TARGET}", "--dry-run").stdout
-        assert (cause in plan) if cause else ("disconnected" not in plan)
+        assert "disconnected" not in plan
         tenant.move()
-        with contextlib.suppress(psycopg.OperationalError):
-            connection.execute("TABLE note")
-        assert connection.closed == bool(cause)
+        assert connection.execute(query).fetchall() == expected_types
     tenant.assert_can_read()
 
 

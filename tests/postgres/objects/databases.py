@@ -15,27 +15,9 @@ from psycopg.conninfo import make_conninfo
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.objects.comparison import describe_database, format_difference
-from tests.postgres.reconnection import reconnect_after_cutover
 
 SOURCE, TARGET, REFERENCE = "source", "target", "reference"
 WRITE_INTERVAL_SECONDS = 0.01
-# Every type but the row types of relations and their arrays, unless something uses one of those.
-OWN_TYPES_QUERY = """
-SELECT EXISTS (
-    SELECT FROM pg_type t LEFT JOIN pg_class c ON c.oid = typrelid
-    WHERE t.oid >= 16384 AND typcategory <> 'A' AND coalesce(relkind = 'c', true)
-    UNION ALL SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype = 'n'
-        AND refobjid >= 16384
-    UNION ALL SELECT FROM pg_rewrite WHERE ev_action::text ~ ':varattno 0 :vartype [0-9]{5}'
-        AND oid >= 16384
-    UNION ALL SELECT FROM pg_rewrite WHERE ev_action::text ~ ':array_typeid [0-9]{5}'
-        AND oid >= 16384
-    UNION ALL SELECT FROM pg_trigger WHERE tgqual::text ~ ':varattno 0 '
-    UNION ALL SELECT FROM pg_constraint WHERE conbin::text ~ ':varattno 0 '
-    UNION ALL SELECT FROM pg_partitioned_table WHERE partexprs::text ~ ':varattno 0 '
-    UNION ALL SELECT FROM pg_attribute WHERE attrelid >= 16384 AND atttypid = 'regtype'::regtype
-    UNION ALL SELECT FROM pg_rewrite WHERE oid >= 16384 AND ev_action::text ~ ':consttype 2211 ')
-"""
 SECTION_NAMES = (
     "last version",  # the newest major version on which the setup is valid
     "database options",  # of CREATE DATABASE
@@ -113,7 +95,6 @@ class DatabasePair:
         self._servers = servers
         self._cluster = servers.cluster
         self._case = case
-        self._started_move_count = 0
         (self.tenant,) = self._cluster.create_tenants(SOURCE, file_count=0)
         self.role_prefix = self.tenant.replace("-", "_")
         self._reference = self._create_database(REFERENCE, f"{self.tenant}_reference")
@@ -159,34 +140,15 @@ class DatabasePair:
 
     @contextlib.contextmanager
     def write_continuously(self):
-        """The client has one connection to PgBouncer, and any error is raised.
-
-        Only a move of a database with its own types may end that connection, once. If the statement
-        that fails then had an effect, its repetition makes the tenant differ from the reference.
-        """
+        """The client has one connection to PgBouncer, and any error is raised."""
         lines, is_stopped = self._case["during move"], threading.Event()
-        with open_connection(self._reference) as connection:
-            ((has_own_types,),) = connection.execute(OWN_TYPES_QUERY)
-        initial_move_count = self._started_move_count
 
         def repeat_writes():
-            repeat_count = reconnection_count = 0
-            with contextlib.ExitStack() as connections:
-                connection = connections.enter_context(open_connection(self._pooled))
+            repeat_count = 0
+            with open_connection(self._pooled) as connection:
                 while not repeat_count or not is_stopped.wait(WRITE_INTERVAL_SECONDS):
                     for line in lines.splitlines():
-                        try:
-                            self._execute_script(connection, line)
-                        except psycopg.OperationalError:
-                            reconnection_count += 1
-                            move_count = self._started_move_count - initial_move_count
-                            is_expected = has_own_types and reconnection_count <= move_count
-                            if not (is_expected and connection.broken):
-                                raise
-                            connection = connections.enter_context(
-                                reconnect_after_cutover(lambda: open_connection(self._pooled))
-                            )
-                            self._execute_script(connection, line)
+                        self._execute_script(connection, line)
                     repeat_count += 1
             return repeat_count
 
@@ -199,7 +161,6 @@ class DatabasePair:
         self.write_to_reference(lines, writer.result())
 
     def start_move(self, strategy, target=TARGET):
-        self._started_move_count += 1
         operation_id = uuid.uuid4().hex
         spec = {"kind": "move", "tenant": self.tenant, "target": target, "strategy": strategy}
         admin = self._cluster.create_admin_client()

@@ -43,9 +43,11 @@ def test_drain_and_doctor_name_each_tenant_with_its_object_and_fix(servers):
         assert name in finding["problem"] and fix in finding["fix"]
         assert finding["severity"] == "error"
     assert not [line for line in reasons if movable.tenant in line]
+    assert not list_findings(servers, movable.tenant)
+    servers.cluster.run_json("tenant", "pool-mode", movable.tenant, "session")
     findings = list_findings(servers, movable.tenant)
     assert findings and all(finding["severity"] == "warning" for finding in findings)
-    assert all("because extension lo has a type" in finding["problem"] for finding in findings)
+    assert all("because it has session pooling" in finding["problem"] for finding in findings)
     assert not list_findings(servers, altered.tenant, "--server", TARGET)
     with open_connection(servers.get_conninfo(SOURCE)) as connection:
         assert not connection.execute("SELECT FROM pg_database WHERE datname ~ 'trial'").fetchall()

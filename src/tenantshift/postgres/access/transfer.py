@@ -25,7 +25,6 @@ from tenantshift.postgres.schema.roles import (
     refuse_conflict,
     refuse_other_public_grants,
 )
-from tenantshift.postgres.schema.type_oids import find_changing_type
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.errors import RefusedError, StaleEpochError, UnavailableError
@@ -70,7 +69,7 @@ class AccessExport:
         self._names = names
         self._entry = names.get_entry(move.source_copy)
         self._origin: str | None = None
-        self._types_epoch: int | None = None
+        self._is_prepared = False
         self._poolers: list[PoolerInstance] = []
         self._indirect_access = IndirectAccess({}, is_public=False)
         self._other_roles: list[str] | None = None  # read once, because other tenants add to them
@@ -79,16 +78,15 @@ class AccessExport:
         self._is_confirmed = False  # The target has stored `_sent`.
 
     async def prepare_cutover(self, poolers: list[PoolerInstance]) -> None:
-        """Call this once the schema is copied, because later code or types roll the move back."""
+        """Call this once the schema is copied, because later code rolls the move back."""
         assert self._sent is not None
         server, database, self._poolers = self._server, self._entry.name, poolers
-        if self._types_epoch is None:
+        if not self._is_prepared:
             with contextlib.closing(await server.open_session(database)) as session:
                 self._indirect_access = await find_indirect_access(
                     server, session, database, self._sent.roles
                 )
-                is_preserved = not await find_changing_type(session)
-            self._types_epoch = self._entry.types_epoch if is_preserved else self._move.epoch
+            self._is_prepared = True
             self._is_confirmed = False  # The import's database exists only now.
         await self.send_changes()
 
@@ -125,7 +123,7 @@ class AccessExport:
             self._poolers,
             database,
             self._entry.original_name,
-            self._move.epoch if self._types_epoch is None else self._types_epoch,
+            self._entry.types_epoch,
             self._origin,
         )
 

@@ -2,7 +2,7 @@
 
 Every table and view has a row type and an array type, and an index method can have a storage type,
 such as `gtrgm`. If a database has no other type, and nothing uses these, no row or expression
-contains their OIDs. Any other database needs `renumber_types`, and its clients reconnect.
+contains their OIDs. Any other database needs `renumber_types`.
 """
 
 from tenantshift.postgres.quoting import quote_literal
@@ -64,14 +64,7 @@ regtype_uses AS (
         AND relkind <> 'v' AND relpersistence <> 't'
     UNION ALL SELECT FROM trees
     WHERE strpos(tree, format(':consttype %s ', 'regtype[]'::regtype::oid)) > 0)
-SELECT coalesce(
-    (SELECT format('extension %I has a type', extname) FROM pg_depend JOIN pg_extension e
-     ON e.oid = refobjid WHERE (classid, objid, deptype) = ('pg_type'::regclass, t.oid, 'e')),
-    format(CASE WHEN typrelid IN (SELECT oid FROM pg_class WHERE relkind <> 'c')
-        THEN 'it uses the row type of %s,' ELSE 'it has the type %s,' END, t.oid::regtype))
-FROM pg_type t WHERE oid = (SELECT min(oid) FROM changing)
-UNION ALL SELECT 'a regtype column or regtype[] constant can name a row type,'
-WHERE NOT EXISTS (TABLE changing) AND EXISTS (TABLE regtype_uses)
+SELECT EXISTS (TABLE changing) OR EXISTS (TABLE regtype_uses)
 """
 _OIDS_QUERY = f"""
 SELECT json_agg(json_build_object(
@@ -143,19 +136,16 @@ _ANNOTATION_UPDATES = ", ".join(
 )
 
 
-async def find_changing_type(session: SqlSession) -> str | None:
-    """Return why a move must disconnect the database's clients, if it must."""
-    cause = await session.fetch_value(_CHANGING_TYPE_QUERY)
-    return f"{cause} whose OID can change" if cause else None
-
-
 async def build_type_oid_assignment(session: SqlSession) -> str | None:
     """Return a statement for the target, unless no OID can be preserved."""
-    if not await find_changing_type(session) and (oids := await session.fetch_value(_OIDS_QUERY)):
+    if not await session.fetch_value(_CHANGING_TYPE_QUERY) and (
+        oids := await session.fetch_value(_OIDS_QUERY)
+    ):
         return _ASSIGNMENT.format(document=quote_literal(oids), annotations=_ANNOTATION_UPDATES)
     return None
 
 
 async def read_used_type_oids(session: SqlSession) -> str | None:
     """Return a JSON list of all types, unless `build_type_oid_assignment` covers them."""
-    return await session.fetch_value(_OIDS_QUERY) if await find_changing_type(session) else None
+    is_used = await session.fetch_value(_CHANGING_TYPE_QUERY)
+    return await session.fetch_value(_OIDS_QUERY) if is_used else None
