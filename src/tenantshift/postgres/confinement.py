@@ -17,6 +17,7 @@ from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.empty_acls import build_valid_acl
 from tenantshift.postgres.schema.settings import build_setting_statement
 from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.session_language import provide_language
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
 SUPPRESS_EVENT_TRIGGERS = "SET LOCAL session_replication_role = replica"
@@ -24,7 +25,7 @@ SUPPRESS_EVENT_TRIGGERS = "SET LOCAL session_replication_role = replica"
 SUBSTITUTE_ROLE = "tenantshift_substitute"
 """Replaces a superuser as a table's owner or reader. It has no rights, no members and no login."""
 _CREATE_SUBSTITUTE_ROLE = f"""
-DO $$ BEGIN
+$$ BEGIN
     IF to_regrole('{SUBSTITUTE_ROLE}') IS NULL THEN CREATE ROLE {SUBSTITUTE_ROLE}; END IF;
 EXCEPTION WHEN duplicate_object OR unique_violation THEN END $$
 """
@@ -63,7 +64,7 @@ WHERE NOT has_schema_privilege(id, oid, 'USAGE') AND EXISTS (
 """
 
 _READ_FUNCTION = """(path text, preparation text, query text) RETURNS SETOF record
-LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN
+SECURITY DEFINER AS $$ BEGIN
     PERFORM set_config('search_path', path, true);
     EXECUTE preparation;
     RETURN QUERY EXECUTE query;
@@ -73,12 +74,21 @@ _RESET_SEARCH_PATH = "SELECT pg_catalog.set_config('search_path', 'pg_catalog, p
 _WRITE_VIEW = "pg_temp.tenantshift_write_view"
 # An index expression must be IMMUTABLE, and only a VOLATILE function can write.
 _WRITE_FUNCTIONS = """
-CREATE OR REPLACE FUNCTION pg_temp.tenantshift_execute() RETURNS int LANGUAGE plpgsql
+CREATE OR REPLACE FUNCTION pg_temp.tenantshift_execute() RETURNS int LANGUAGE {0}
 AS $$ BEGIN EXECUTE coalesce(current_setting('tenantshift.statement', true), ''); RETURN 0; END $$;
 CREATE OR REPLACE FUNCTION pg_temp.tenantshift_index_value(int) RETURNS int
-LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RETURN pg_temp.tenantshift_execute(); END $$;
-GRANT EXECUTE ON FUNCTION pg_temp.tenantshift_execute, pg_temp.tenantshift_index_value TO PUBLIC
+LANGUAGE {0} IMMUTABLE AS $$ BEGIN RETURN pg_temp.tenantshift_execute(); END $$;
+CREATE OR REPLACE FUNCTION pg_temp.tenantshift_check_partition(id oid) RETURNS void LANGUAGE {0}
+AS $$ DECLARE is_violated bool; BEGIN
+    EXECUTE pg_catalog.format('SELECT true FROM ONLY %s WHERE NOT (%s)', id::regclass,
+        coalesce(pg_get_partition_constraintdef(id), 'true')) INTO is_violated;
+    IF is_violated THEN RAISE 'a row violates the partition constraint'; END IF;
+END $$;
+GRANT EXECUTE ON FUNCTION pg_temp.tenantshift_execute, pg_temp.tenantshift_index_value,
+    pg_temp.tenantshift_check_partition TO PUBLIC
 """
+PARTITION_CHECK = "SELECT pg_temp.tenantshift_check_partition({oid}::pg_catalog.oid)"
+"""A statement for `ConfinedWriter.execute`."""
 
 # Creating, renaming or enabling any object that holds code writes to one of these catalogs.
 # So does the database's temporary owner, if it alters the database.
@@ -98,7 +108,9 @@ SELECT concat(sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples
 
 
 async def create_substitute_role(session: SqlSession) -> None:
-    await session.execute(_CREATE_SUBSTITUTE_ROLE)
+    await session.execute(
+        f"DO LANGUAGE {await provide_language(session)} {_CREATE_SUBSTITUTE_ROLE}"
+    )
 
 
 @contextlib.asynccontextmanager
@@ -123,11 +135,11 @@ def _format_read_function(role_oid: int) -> str:
     return f"pg_temp.tenantshift_read_{role_oid}"
 
 
-def build_read_function(role_oid: int, role: str) -> list[str]:
+def build_read_function(role_oid: int, role: str, language: str) -> list[str]:
     """Return the statements that prepare a session for `build_confined_query`. `role` is quoted."""
     function = _format_read_function(role_oid)
     return [
-        f"CREATE FUNCTION {function}{_READ_FUNCTION}",
+        f"CREATE FUNCTION {function}{_READ_FUNCTION} LANGUAGE {language}",
         f"ALTER FUNCTION {function} OWNER TO {role}",
     ]
 
@@ -228,7 +240,7 @@ class ConfinedWriter:
             table = self._tables[role] = f"pg_temp.tenantshift_write_{len(self._tables)}"
             await self._session.execute(
                 SUPPRESS_EVENT_TRIGGERS,
-                _WRITE_FUNCTIONS,
+                _WRITE_FUNCTIONS.format(await provide_language(self._session)),
                 f"CREATE TABLE {table} (id int)",
                 f"CREATE INDEX ON {table} (pg_temp.tenantshift_index_value(id))",
                 f"INSERT INTO {table} VALUES (0)",

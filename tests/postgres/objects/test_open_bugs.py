@@ -33,9 +33,3 @@ def test_migration_with_a_lower_deadlock_timeout_succeeds_during_a_move(servers)
             is_committed = True
     pair.finish_move(operation_id)
     assert is_committed
-
-
-@pytest.mark.xfail(reason="dropped-plpgsql", strict=True, raises=AssertionError)
-def test_database_without_plpgsql_moves(servers):
-    case = "-- superuser setup\nCREATE TABLE item (id int); DROP EXTENSION plpgsql"
-    DatabasePair(servers, parse_case(case)).assert_move_succeeds("dump")

@@ -114,4 +114,8 @@ async def build_correction_script(session: SqlSession) -> str:
         statements.append(OWNER_MAINTAIN_SCRIPT)
     renames = await build_rename_script(session)
     trigger_order = await build_trigger_order_script(session)
-    return "".join([*statements, renames, trigger_order, _MULTIRANGE_OWNERS])
+    script = "".join([*statements, renames, trigger_order, _MULTIRANGE_OWNERS])
+    if await session.fetch_rows("SELECT FROM pg_language WHERE lanname = 'plpgsql'"):
+        return script
+    # Every new database has it, but a patched template may not.
+    return f"CREATE EXTENSION IF NOT EXISTS plpgsql;\n{script}DROP EXTENSION plpgsql;\n"

@@ -7,6 +7,7 @@ from tenantshift.postgres.schema.definition_text import build_normalized_text
 from tenantshift.postgres.schema.foreign_keys import CONSTRAINT_TRIGGERS
 from tenantshift.postgres.schema.tables import IS_INEXACT_TYPE
 from tenantshift.postgres.schema.type_oids import EXPRESSION_TREES
+from tenantshift.postgres.session_language import IS_PERMANENT_LANGUAGE
 
 FIRST_USER_OID = 16384
 PUBLIC_SCHEMA_OID = 2200
@@ -395,7 +396,9 @@ _OTHER_KINDS = (
     _describe_catalog("pg_amproc", "amproc"),
     _describe_catalog("pg_cast", "castfunc::regprocedure, castcontext, castmethod"),
     _describe_catalog("pg_transform", "trffromsql, trftosql"),
-    _describe_catalog("pg_language", "lanpltrusted, " + _format_access("lan", "'l'")),
+    _describe_catalog(
+        "pg_language", "lanpltrusted, " + _format_access("lan", "'l'"), IS_PERMANENT_LANGUAGE
+    ),
     _describe_catalog(
         "pg_event_trigger",
         f"evtenabled, evtevent, evtfoid::regprocedure, evttags, {_format_access('evt')}",

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.session_language import IS_PERMANENT_LANGUAGE
 from tenantshift.protocol.errors import RefusedError
 
 _WITH_CLAUSE = """
@@ -102,13 +103,14 @@ _CATALOGS = (
     ),
     _Catalog("pg_statistic_ext", f"stxrelid NOT IN {_IGNORED_RELATIONS}"),
     _Catalog("pg_seclabel", address="classoid, objoid, objsubid"),
+    _Catalog("pg_language", IS_PERMANENT_LANGUAGE),
     _Catalog("pg_enum", address="'pg_type'::regclass, enumtypid, 0"),
     _Catalog("pg_ts_config_map", address="'pg_ts_config'::regclass, mapcfg, 0"),
     *(
         _Catalog(f"pg_{name}")
         for names in (
             ("am", "amop", "amproc", "cast", "collation", "conversion", "default_acl"),
-            ("event_trigger", "extension", "foreign_data_wrapper", "foreign_server", "language"),
+            ("event_trigger", "extension", "foreign_data_wrapper", "foreign_server"),
             ("opclass", "operator", "opfamily", "policy", "publication", "publication_namespace"),
             ("publication_rel", "transform", "ts_config", "ts_dict", "ts_parser"),
             ("ts_template", "user_mapping"),

@@ -70,7 +70,7 @@ class ReadView(NamedTuple):
         """A FROM item with the relation's columns, and with `ctid` and `xmin` for a table."""
         return self.name if self.is_sequence else f"(SELECT ctid, xmin, (r).* FROM {self.name})"
 
-    def build_statements(self) -> list[str]:
+    def build_statements(self, language: str) -> list[str]:
         """The cast keeps `t.*` from being expanded. The check detects a renamed relation."""
         name = self.relation_name
         columns = "last_value, is_called" if self.is_sequence else f"ctid, xmin, t.*::{name} AS r"
@@ -81,20 +81,20 @@ class ReadView(NamedTuple):
         THEN RAISE '%', {message}; END IF; END"""
         return [
             f"CREATE VIEW {self.name} AS SELECT {columns} FROM ONLY {name} t",
-            f"DO {quote_literal(check)}",
+            f"DO LANGUAGE {language} {quote_literal(check)}",
             _GRANT_VIEW.format(self.role_oid, self.name),
             _ADD_DEPENDENCY.format(self.name, self.relation_oid),
         ]
 
 
-async def create_read_views(session: SqlSession, views: Sequence[ReadView]) -> None:
+async def create_read_views(session: SqlSession, views: Sequence[ReadView], language: str) -> None:
     """All but the first batch outlive `session`, until `drop_read_views`."""
     for start in range(0, len(views), VIEW_BATCH_SIZE):
         batch = views[start : start + VIEW_BATCH_SIZE]
         names = ",".join(view.name for view in batch)
         await session.execute(
             SUPPRESS_EVENT_TRIGGERS,
-            *(statement for view in batch for statement in view.build_statements()),
+            *(statement for view in batch for statement in view.build_statements(language)),
             _WEAKEN_DEPENDENCIES.format(names),
             *([_DETACH_FROM_SESSION.format(names)] if start else []),
         )

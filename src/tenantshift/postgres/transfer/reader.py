@@ -22,6 +22,7 @@ from tenantshift.postgres.schema.substitute_owner import SUBSTITUTE_OWNER, expla
 from tenantshift.postgres.schema.tables import ALL_ROWS, BASE_TYPES, SqlTable
 from tenantshift.postgres.schema.unsupported import format_acceptance_fix, read_accepted_differences
 from tenantshift.postgres.session import SqlError, SqlSession
+from tenantshift.postgres.session_language import provide_language
 from tenantshift.postgres.transfer import row_queries
 from tenantshift.postgres.transfer.read_views import (
     EVENT_TRIGGER_QUERY,
@@ -130,10 +131,13 @@ class SourceReader:
                 views.append(view)
         if len(roles) == 1:  # One role's function could replace another role's statement.
             self._prepared_names = set()
-        functions = [text for role in roles.items() for text in build_read_function(*role)]
+        language = await provide_language(self._session)
+        functions = [
+            text for role in roles.items() for text in build_read_function(*role, language)
+        ]
         await self._session.execute(SUPPRESS_EVENT_TRIGGERS, *functions, _DELETE_ROLE_DEPENDENCIES)
         await drop_read_views(self._session)
-        await create_read_views(self._session, views)
+        await create_read_views(self._session, views, language)
 
     async def check_relations_unchanged(self) -> None:
         """Run in the first snapshot. The schema stamp detects only the changes after it."""

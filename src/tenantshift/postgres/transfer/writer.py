@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
 from tenantshift.postgres import binary_copy
-from tenantshift.postgres.confinement import ConfinedWriter, lend_tables
+from tenantshift.postgres.confinement import PARTITION_CHECK, ConfinedWriter, lend_tables
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.index_builds import IndexBuilder
 from tenantshift.postgres.schema.settings import read_owner_settings
@@ -35,13 +35,6 @@ MIN_TRUNCATED_BYTES = 1 << 20
 MAX_REINSERTED_ROWS = 50_000  # in one statement
 
 _IDENTIFIER = re.compile(r'((?:"[^"]*")+)|[^".]+')
-_PARTITION_CHECK = """
-DO $$ DECLARE is_violated bool; BEGIN
-    EXECUTE pg_catalog.format('SELECT true FROM ONLY %s WHERE NOT (%s)', {oid}::regclass,
-        coalesce(pg_get_partition_constraintdef({oid}::oid), 'true')) INTO is_violated;
-    IF is_violated THEN RAISE 'a row violates the partition constraint'; END IF;
-END $$
-"""
 
 
 def _format_source(table: SqlTable) -> str:
@@ -281,7 +274,7 @@ class TargetWriter:
         """
         if table.target_name in self._reloaded_names:  # Its indexes will be rebuilt.
             if relation.has_computed_partition_key:
-                check = _PARTITION_CHECK.format(oid=relation.oid)
+                check = PARTITION_CHECK.format(oid=relation.oid)
                 await self._run_confined(relation, check)
             return
         positions, names = self._new_positions[relation.oid], row_queries.join_names(table.columns)
