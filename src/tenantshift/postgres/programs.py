@@ -54,6 +54,10 @@ def find_client_program(name: str, server_version: int) -> Path:
     )
 
 
+def has_restricted_psql(server_version: int) -> bool:
+    return not _lacks_restricted_mode(find_client_program("psql", server_version))
+
+
 def find_server_directory(major_version: int | None) -> Path:
     """Return the directory of the server programs. None selects the oldest version."""
     programs = list_programs("initdb")

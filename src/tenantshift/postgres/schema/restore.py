@@ -13,12 +13,18 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 
 from tenantshift.concurrency.tasks import gather_all
+from tenantshift.postgres.programs import has_restricted_psql
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.inventory import find_different_object
 from tenantshift.postgres.schema.schema_roles import SchemaRole
-from tenantshift.postgres.schema.script import STATEMENT_PREFIX, has_storage_setting, split_script
+from tenantshift.postgres.schema.script import (
+    STATEMENT_PREFIX,
+    has_storage_setting,
+    split_script,
+    split_statements,
+)
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlError, SqlSession
+from tenantshift.postgres.session import SqlError, SqlSession, embed_bytes
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
 MAX_SESSION_COUNT = 8
@@ -32,6 +38,9 @@ BATCH_STATEMENT_COUNT = 32
 """Each statement locks a few relations until its batch commits."""
 UNDUMPED_CHANGE_FIX = "undo the change to that object, or create the object again"
 
+_DISABLE_TRIGGERS = "SET session_replication_role = replica"
+# The other two are the start-up options of `run_client_program`.
+_SCRIPT_SESSION_SETUP = _DISABLE_TRIGGERS, "SET search_path = public", "SET lock_timeout = 0"
 _SETTING = re.compile(STATEMENT_PREFIX + rb"(?:SET \w+ = |SELECT pg_catalog\.set_config)")
 _NAME = rb'(?:"[^"]*"|[^\s"])++'
 _INDEX = re.compile(
@@ -137,11 +146,12 @@ class SchemaRestorer:
         entries = schema.get_entries(self._server.major_version)
         script = b"".join(entry.script for entry in entries)
         pieces = await asyncio.to_thread(split_script, script)
-        start = 0
+        start, uses_psql = 0, await self._can_use_psql()
         for stage in [*await asyncio.to_thread(plan_parallel_stages, pieces), []]:
             end = stage[0][0] if stage else len(pieces)
             settings = filter(_SETTING.match, pieces[:start])
-            await self.run_script(database, b"".join([*settings, *join_batches(pieces[start:end])]))
+            batches = join_batches(pieces[start:end]) if uses_psql else pieces[start:end]
+            await self.run_script(database, b"".join([*settings, *batches]))
             await self._run_stage(database, pieces, stage)
             start = end
 
@@ -167,16 +177,30 @@ class SchemaRestorer:
         session_count = min(math.ceil(len(stage) / TABLES_PER_SESSION), MAX_SESSION_COUNT)
         await gather_all(run_session() for _ in range(session_count))
 
+    async def _can_use_psql(self) -> bool:
+        """Without its restricted mode, it rejects a current dump, and could run a shell command."""
+        return await asyncio.to_thread(has_restricted_psql, self._server.major_version)
+
+    async def _run_in_session(self, database: str, script: bytes) -> None:
+        statements = await asyncio.to_thread(lambda: list(split_statements(script)))
+        with contextlib.closing(await self._server.open_session(database)) as session:
+            await session.execute(*_SCRIPT_SESSION_SETUP)
+            for statement in statements:
+                await session.execute(embed_bytes(statement))
+
     async def run_script(self, database: str, script: bytes) -> None:
         """Use many transactions, because a single one could fill the server's lock table."""
         async with self._admit_statement():
+            if not await self._can_use_psql():
+                await self._run_in_session(database, script)
+                return
             await self._server.run_client_program(
                 "psql",
                 database,
                 "--no-psqlrc",
                 "--quiet",
                 "--set=ON_ERROR_STOP=1",
-                "--command=SET session_replication_role = replica",
+                f"--command={_DISABLE_TRIGGERS}",
                 "--file=-",
                 standard_input=script,
             )

@@ -1,6 +1,7 @@
 """Splits the script of pg_dump."""
 
 import re
+from collections.abc import Iterator
 from typing import NamedTuple
 
 Address = tuple[int, int]
@@ -21,6 +22,9 @@ _CONSTRAINT = re.compile(
     STATEMENT_PREFIX
     + rb"ALTER TABLE ONLY (?P<schema>%s)\.%s\s+ADD CONSTRAINT (?P<index>%s)" % ((IDENTIFIER,) * 3)
 )
+_OPAQUE_TOKEN = re.compile(OPAQUE_TOKEN, re.DOTALL)
+_BLOCK_TOKEN = re.compile(rb"[()]|\b(?:BEGIN ATOMIC|CASE|END)\b")
+_RESTRICTION = re.compile(rb"\\(?:un)?restrict \w+")
 _ENTRY_HEADER = re.compile(rb"(?:\s|--[^\n]*\n)*-- TOC entry \d+ \(class (\d+) OID (\d+)\)\n")
 _STORAGE_SETTING = re.compile(rb"""\nSET default_table(?:space|_access_method) = (?!'';|"heap";)""")
 _DEFAULT_STORAGE_SETTINGS = (
@@ -52,6 +56,20 @@ def find_index_name(text: bytes) -> bytes | None:
 
 def split_script(script: bytes) -> list[bytes]:
     return [match[0] for match in _PIECE.finditer(script)]
+
+
+def split_statements(script: bytes) -> Iterator[bytes]:
+    """Yield whole statements for a server, without the commands of psql's restricted mode."""
+    statement, depth = b"", 0
+    for piece in split_script(script):
+        statement += _OPAQUE_TOKEN.sub(
+            lambda m: b"" if _RESTRICTION.fullmatch(m[0]) else m[0], piece
+        )
+        for token in _BLOCK_TOKEN.findall(_OPAQUE_TOKEN.sub(b" ", piece)):
+            depth += -1 if token in (b")", b"END") else 1
+        if not depth or not piece:  # The last piece is empty.
+            yield statement
+            statement = b""
 
 
 def split_entries(script: bytes) -> list[DumpEntry]:

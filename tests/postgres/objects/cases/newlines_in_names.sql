@@ -1,0 +1,33 @@
+-- setup
+-- pg_dump repeats names in comments. One that ended a comment would fail or end the restore.
+DO $$ BEGIN EXECUTE format($script$
+    CREATE SCHEMA %1$I; SET LOCAL search_path = %1$I;
+    CREATE EXTENSION citext;
+    CREATE TYPE %2$I AS ENUM (%2$L);
+    CREATE COLLATION %1$I FROM "C";
+    CREATE TABLE %1$I (%1$I serial, CONSTRAINT %3$I PRIMARY KEY (%1$I)) PARTITION BY HASH (%1$I);
+    CREATE TABLE %4$I PARTITION OF %1$I FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+    CREATE TABLE public.%1$I (id int CONSTRAINT %1$I REFERENCES %1$I, kind %2$I)
+        PARTITION BY HASH (kind);
+    CREATE TABLE public.%2$I PARTITION OF public.%1$I FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+    CREATE INDEX ON public.%1$I (id);
+    CREATE STATISTICS %1$I ON id, kind FROM public.%1$I;
+    CREATE VIEW public.%3$I AS SELECT 'a'::citext IS DISTINCT FROM 'A' AS %1$I;
+    CREATE MATERIALIZED VIEW public.%4$I AS TABLE %1$I;
+    CREATE FUNCTION %1$I() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+    CREATE TRIGGER %1$I BEFORE INSERT ON %1$I FOR EACH ROW EXECUTE FUNCTION %1$I();
+    CREATE RULE %1$I AS ON DELETE TO %1$I DO INSTEAD NOTHING;
+    CREATE POLICY %1$I ON %1$I USING (true);
+    CREATE PUBLICATION %1$I FOR TABLE %1$I;
+    COMMENT ON COLUMN %1$I.%1$I IS %1$L; GRANT SELECT (%1$I) ON %1$I TO PUBLIC;
+    ALTER DEFAULT PRIVILEGES IN SCHEMA %1$I GRANT SELECT ON TABLES TO PUBLIC;
+    INSERT INTO %1$I DEFAULT VALUES;
+    CREATE VIEW public.item (id) AS TABLE %1$I;
+$script$, VARIADIC ARRAY(SELECT n || E'\nSELECT 1/0;\n\\q\r\n--' FROM generate_series(1, 4) n));
+END $$;
+
+-- during move
+UPDATE item SET id = id + 1;
+
+-- check
+TABLE item;
