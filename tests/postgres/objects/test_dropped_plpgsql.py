@@ -20,8 +20,8 @@ CREATE TABLE event (id int, tags hstore) PARTITION BY LIST (double(id));
 CREATE TABLE first_event PARTITION OF event FOR VALUES IN (2); INSERT INTO event VALUES (1);
 
 -- superuser setup
-CREATE TABLE item (id int PRIMARY KEY); CREATE INDEX ON item (double(id));
-INSERT INTO item SELECT generate_series(1, 3000); GRANT ALL ON item TO tenant_owner;
+CREATE TABLE plan (id int PRIMARY KEY); CREATE INDEX ON plan (double(id));
+INSERT INTO plan SELECT generate_series(1, 3000); GRANT ALL ON plan TO tenant_owner;
 """
 REMOVAL = "DROP EXTENSION plpgsql"
 
@@ -37,7 +37,7 @@ def test_database_without_plpgsql_moves(servers, statement):
     pair = DatabasePair(servers, parse_case(SETUP + statement))
     assert pair.get_blocked_reason() is None
     with pair.pause_before_freeze("stream") as operation_id:
-        pair.write_to_both("INSERT INTO item VALUES (0); INSERT INTO event VALUES (1)")
+        pair.write_to_both("INSERT INTO plan VALUES (0); INSERT INTO event VALUES (1)")
     move = pair.finish_move(operation_id)
     assert move["phase"] == "succeeded", move["error"]
     pair.assert_move_succeeds("dump", SOURCE)

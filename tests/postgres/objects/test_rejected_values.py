@@ -4,12 +4,13 @@ import pytest
 
 from tests.postgres.objects.databases import REFERENCE, SOURCE, TARGET, DatabasePair, parse_case
 
-TABLE_SETUP = "CREATE TABLE sample AS SELECT 1 AS id, {} AS value"
-VALUE_SETUPS = {
-    "line": "CREATE EXTENSION postgis;" + TABLE_SETUP.format("ST_MakeLine(ST_Point(1, 2))"),
-    "circle": TABLE_SETUP.format("circle(point(0, 0), -1)"),
-    "xml": TABLE_SETUP.format("xmlelement(name note, chr(1))"),
-}
+SETUP = """-- superuser setup
+CREATE EXTENSION postgis;
+CREATE TABLE sample AS SELECT 1 AS id, {}; GRANT ALL ON sample TO tenant_owner;
+"""
+VALUES = """ST_MakeLine(ST_Point(1, 2, 4326))::geometry(LineString, 4326) AS line,
+    ST_MakeLine(ST_Point(1, 2))::geography AS route, circle(point(0.1, '-0'), -1e-300) AS area,
+    xmlelement(name note, chr(1), 'é') AS note"""
 
 
 @pytest.fixture(scope="module")
@@ -17,9 +18,22 @@ def versions():
     return dict.fromkeys((SOURCE, TARGET, REFERENCE), 18)  # Only this version has PostGIS.
 
 
-@pytest.fixture(params=VALUE_SETUPS)
-def pair(servers, request):
-    return DatabasePair(servers, parse_case(f"-- superuser setup\n{VALUE_SETUPS[request.param]}"))
+def test_values_that_their_types_reject_as_input_move(servers):
+    script = SETUP.format(VALUES) + "ALTER TABLE sample ADD PRIMARY KEY (id);"
+    script += "INSERT INTO sample SELECT generate_series(2, 3000)"
+    pair = DatabasePair(servers, parse_case(script))
+    with pair.pause_before_freeze("stream") as operation_id:
+        pair.write_to_both("UPDATE sample SET id = 0 WHERE id = 1")
+    move = pair.finish_move(operation_id)
+    assert move["phase"] == "succeeded", move["error"]
+    pair.assert_equal()
+    pair.assert_move_succeeds("dump", SOURCE)
+    pair.assert_equal()
+
+
+@pytest.fixture
+def pair(servers):
+    return DatabasePair(servers, parse_case(SETUP.format("ARRAY[circle(point(0, 0), -1)]")))
 
 
 def test_rollback_names_the_table_of_a_rejected_value(pair):
@@ -28,5 +42,5 @@ def test_rollback_names_the_table_of_a_rejected_value(pair):
 
 
 @pytest.mark.xfail(reason="leads-3", strict=True, raises=AssertionError)
-def test_value_that_its_type_rejects_as_input_moves(pair):
+def test_array_of_a_value_that_its_type_rejects_as_input_moves(pair):
     pair.assert_move_succeeds("dump")

@@ -90,6 +90,7 @@ _IS_BINARY_TYPE = _build_type_condition(_BINARY_TYPES, _BINARY_EXTENSION_TYPES)
 _IS_EXACT_TYPE = _build_type_condition(
     _BINARY_TYPES, _BINARY_EXTENSION_TYPES, _TEXT_TYPES, _TEXT_EXTENSION_TYPES
 )
+_HAS_STRICT_INPUT = _build_type_condition("circle postgis.geometry postgis.geography")
 IS_INEXACT_TYPE = (
     f"(t.typtype = 'b' AND t.typinput <> 'array_in'::regproc AND NOT {_IS_EXACT_TYPE})"
 )
@@ -108,6 +109,7 @@ type_parts(type_id, part_id) AS (
 type_forms AS (
     SELECT type_id, format_type(type_id, -1) AS type_name,
         NOT bool_or({IS_INEXACT_TYPE}) AS has_exact_text,
+        bool_or(t.oid = type_id AND {_HAS_STRICT_INPUT}) AS has_strict_input,
         CASE WHEN type_id IN ('xml'::regtype, 'xml[]'::regtype) THEN 'xml'
         WHEN type_id IN ('tsquery'::regtype, 'tsquery[]'::regtype) THEN 'tsquery'
         WHEN bool_or(is_box AND t.oid = type_id) THEN 'box'
@@ -190,8 +192,8 @@ attributes AS (
 {_TYPE_FORMS}, {_ROUTED_PARTITIONS}, {_KEYS},
 columns AS (
     SELECT attrelid AS oid, bool_or(attgenerated <> '') AS has_generated_column,
-        json_agg(json_build_array(quoted_name, type_name, form, has_exact_text, is_domain)
-                 ORDER BY attname) AS items
+        json_agg(json_build_array(quoted_name, type_name, form, has_exact_text, is_domain,
+                                  has_strict_input) ORDER BY attname) AS items
     FROM attributes JOIN type_forms USING (type_id) GROUP BY 1)
 SELECT coalesce(json_agg(json_strip_nulls(json_build_object(
     'name', format('%I.%I', nspname, relname),
@@ -220,6 +222,7 @@ class Column(Struct, frozen=True, array_like=True):
     form: Literal["binary", "text", "xml", "tsquery", "box"] = "binary"  # see `row_queries`
     has_exact_text: bool = True  # whether the type's input function reverses its output function
     needs_cast: bool = True  # Only a role that can use a type's schema can name it in a cast.
+    has_strict_input: bool = False  # whether its binary input rejects some stored values
 
     @property
     def transfer_type(self) -> str:

@@ -18,7 +18,7 @@ from tenantshift.postgres.schema.settings import read_owner_settings
 from tenantshift.postgres.schema.tables import ALL_ROWS, SqlTable, build_truncation
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlError, SqlSession
-from tenantshift.postgres.transfer import row_queries
+from tenantshift.postgres.transfer import row_queries, unchecked_input
 from tenantshift.postgres.transfer.adjustments import AdjustedRelation, Adjustment, read_adjustments
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.large_objects import LARGE_OBJECT_TABLES
@@ -168,6 +168,8 @@ class TargetWriter:
         """Return a COPY into `table`, unless its rows must be converted or inserted twice."""
         if not table.is_binary or self._list_computed_relations(table):
             return None
+        if any(column.has_strict_input for column in table.columns):
+            return None
         columns = row_queries.format_column_list(table)
         return binary_copy.format_copy_in(f"{table.target_name} {columns}")
 
@@ -198,11 +200,16 @@ class TargetWriter:
     ) -> dict[int, list[bytes]]:
         """Insert through a temporary table. Return the positions of the rows, by relation."""
         columns = {f"c{index}": column for index, column in enumerate(table.columns)}
-        definitions = ", ".join(f"{name} {c.transfer_type}" for name, c in columns.items())
+        definitions = ", ".join(
+            f"{name} {unchecked_input.get_staging_type(c)}" for name, c in columns.items()
+        )
         staging = f"pg_temp.tenantshift_{hashlib.sha256(definitions.encode()).hexdigest()[:32]}"
-        await session.execute(f"CREATE TABLE IF NOT EXISTS {staging} ({definitions})")
+        await session.execute(
+            f"CREATE TABLE IF NOT EXISTS {staging} ({definitions})",
+            *unchecked_input.build_conversion_functions(table.columns),
+        )
         await binary_copy.write_rows(session, binary_copy.format_copy_in(staging), data)
-        values = ", ".join(row_queries.build_input_expression(c, n) for n, c in columns.items())
+        values = ", ".join(unchecked_input.build_stored_value(c, n) for n, c in columns.items())
         insertion = (
             f"INSERT INTO {table.target_name} {row_queries.format_column_list(table)} "
             f"OVERRIDING SYSTEM VALUE SELECT {values} FROM {staging}"
