@@ -4,7 +4,7 @@ from tenantshift.postgres.session import SqlError
 
 _PERMISSION_SQLSTATE = "42501"
 
-SUBSTITUTE_OWNER = """CASE WHEN NOT c.relrowsecurity AND c.relacl IS NOT NULL AND EXISTS (
+_WRITING_ROLE = """CASE WHEN c.relacl IS NOT NULL AND EXISTS (
     SELECT FROM pg_index i JOIN pg_depend d ON d.objid = i.indexrelid
     WHERE i.indrelid = c.oid AND d.classid = 'pg_class'::regclass
         AND d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass))
@@ -21,10 +21,19 @@ THEN (
                 OR g.rolname ~ '^pg_' AND g.rolname <> 'pg_database_owner'))
     ORDER BY (SELECT count(*) FROM pg_namespace s WHERE has_schema_privilege(r.oid, s.oid, 'USAGE'))
         DESC, r.rolname LIMIT 1) END"""
+SUBSTITUTE_OWNER = f"CASE WHEN NOT c.relrowsecurity THEN {_WRITING_ROLE} END"
 """For the row `c` of `pg_class`: the OID of an ordinary role that can read and insert all its rows.
 
 That role's own statements evaluate the same expressions, so it has the privileges that they need,
 and their functions gain nothing. It is NULL if `SUBSTITUTE_ROLE` must do.
+"""
+INLINING_ROLE = f"""CASE WHEN c.relrowsecurity AND EXISTS (
+    SELECT FROM pg_proc p JOIN pg_namespace s ON strpos(lower(prosrc), lower(s.nspname)) > 0
+    WHERE p.oid >= 16384 AND prolang = 14 AND NOT has_schema_privilege('public', s.oid, 'USAGE'))
+THEN {_WRITING_ROLE} END"""
+"""Likewise, a role that can plan the table's indexes if `SUBSTITUTE_ROLE` may be unable to.
+
+The planner parses the body of an SQL function to inline it, which needs the use of its schemas.
 """
 
 

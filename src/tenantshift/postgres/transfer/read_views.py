@@ -60,10 +60,11 @@ class ReadView(NamedTuple):
     relation_oid: int
     role_oid: int
     is_sequence: bool
+    is_empty: bool = False  # Its role can only make the planner load the relation's indexes.
 
     @property
     def name(self) -> str:
-        return f"pg_temp.tenantshift_{self.relation_oid}"
+        return f"pg_temp.tenantshift_{'0' * self.is_empty}{self.relation_oid}"
 
     @property
     def source(self) -> str:
@@ -74,13 +75,14 @@ class ReadView(NamedTuple):
         """The cast keeps `t.*` from being expanded. The check detects a renamed relation."""
         name = self.relation_name
         columns = "last_value, is_called" if self.is_sequence else f"ctid, xmin, t.*::{name} AS r"
+        columns, limit = ("", " LIMIT 0") if self.is_empty else (columns, "")
         message = quote_literal(f"the schema changed during the move: relation {name}")
         check = f"""BEGIN IF NOT EXISTS (
             SELECT FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)
             WHERE ev_class = '{self.name}'::regclass AND refobjid = {self.relation_oid}::oid)
         THEN RAISE '%', {message}; END IF; END"""
         return [
-            f"CREATE VIEW {self.name} AS SELECT {columns} FROM ONLY {name} t",
+            f"CREATE VIEW {self.name} AS SELECT {columns} FROM ONLY {name} t{limit}",
             f"DO LANGUAGE {language} {quote_literal(check)}",
             _GRANT_VIEW.format(self.role_oid, self.name),
             _ADD_DEPENDENCY.format(self.name, self.relation_oid),

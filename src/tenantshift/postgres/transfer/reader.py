@@ -18,7 +18,11 @@ from tenantshift.postgres.confinement import (
     create_substitute_role,
 )
 from tenantshift.postgres.schema.settings import build_setting_statement
-from tenantshift.postgres.schema.substitute_owner import SUBSTITUTE_OWNER, explain_error
+from tenantshift.postgres.schema.substitute_owner import (
+    INLINING_ROLE,
+    SUBSTITUTE_OWNER,
+    explain_error,
+)
 from tenantshift.postgres.schema.tables import ALL_ROWS, BASE_TYPES, SqlTable
 from tenantshift.postgres.schema.unsupported import format_acceptance_fix, read_accepted_differences
 from tenantshift.postgres.session import SqlError, SqlSession
@@ -58,7 +62,7 @@ SELECT format('%I.%I', nspname, relname), c.oid, reader, reader::regrole::text,
     AND NOT (relrowsecurity AND relforcerowsecurity)
     AND has_table_privilege(reader, c.oid, 'SELECT')
     AND has_schema_privilege(reader, n.oid, 'USAGE'),
-    relkind = 'S'
+    relkind = 'S', inliner, inliner::regrole::text
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 LEFT JOIN type_schemas ON attrelid = c.oid, LATERAL (
     SELECT reader FROM unnest(ARRAY[relowner, CASE WHEN relowner IN (TABLE superusers)
@@ -70,7 +74,9 @@ LEFT JOIN type_schemas ON attrelid = c.oid, LATERAL (
     ORDER BY EXISTS (
         SELECT FROM unnest(schemas) id WHERE NOT has_schema_privilege(reader, id, 'USAGE')),
         reader IN (TABLE superusers)
-    LIMIT 1) chosen
+    LIMIT 1) chosen, LATERAL (
+    SELECT CASE WHEN reader = '{SUBSTITUTE_ROLE}'::regrole THEN {INLINING_ROLE} END OFFSET 0
+) inlining(inliner)
 WHERE relkind IN ('r', 'm', 'S') AND relpersistence <> 't' AND c.oid >= 16384
 """
 # Otherwise the substitute would count as one of the tenant's roles.
@@ -85,6 +91,8 @@ _LOCK_RELATION = "PREPARE tenantshift_lock AS SELECT FROM {} t; DEALLOCATE tenan
 class _Access(NamedTuple):
     role_oid: int | None  # None for a system catalog, which has no tenant code
     source: str
+    preparation: tuple[str, ...] = ()
+    """Statements after which the session has cached the inlined expressions of its indexes."""
 
 
 class QueryGroup(NamedTuple):
@@ -124,9 +132,26 @@ class SourceReader:
         self._accepted_differences = await read_accepted_differences(self._session)
         roles, views = {}, []
         self._access_rows = await self._session.fetch_rows(_ACCESS_QUERY)
-        for name, oid, role_oid, role, is_direct, is_sequence in self._access_rows:
+        for (
+            name,
+            oid,
+            role_oid,
+            role,
+            is_direct,
+            is_sequence,
+            inliner_oid,
+            inliner,
+        ) in self._access_rows:
             roles[role_oid], view = role, ReadView(name, oid, role_oid, is_sequence)
-            self._access[name] = _Access(role_oid, f"ONLY {name}" if is_direct else view.source)
+            preparation: tuple[str, ...] = ()
+            if inliner_oid:
+                roles[inliner_oid] = inliner
+                views.append(ReadView(name, oid, inliner_oid, is_sequence=False, is_empty=True))
+                query = f"SELECT FROM {views[-1].name}"
+                query = build_confined_query(inliner_oid, self._search_path, query, [])
+                preparation = format_copy_out(query), "ROLLBACK TO scan"
+            source = f"ONLY {name}" if is_direct else view.source
+            self._access[name] = _Access(role_oid, source, preparation)
             if not is_direct:
                 views.append(view)
         if len(roles) == 1:  # One role's function could replace another role's statement.
@@ -173,13 +198,13 @@ class SourceReader:
         self, name: str, query: str, column_types: Sequence[str], settings: Mapping[str, str] = {}
     ) -> AsyncIterator[RowChunk]:
         """Yield the rows of `query`, which runs as the role that reads the relation `name`."""
-        role_oid = self._get_access(name).role_oid
+        role_oid, _, preparation = self._get_access(name)
         if role_oid is not None:
             query = build_confined_query(role_oid, self._search_path, query, column_types)
         # The superuser's own part of the query must not resolve names in the tenant's path.
         settings = {key: value for key, value in settings.items() if key != "search_path"}
         setup = [build_setting_statement(settings, is_local=True)] if settings else []
-        return self._read_statements(name, *setup, format_copy_out(query))
+        return self._read_statements(name, *preparation, *setup, format_copy_out(query))
 
     async def has_row(self, name: str, query: str, settings: Mapping[str, str] = {}) -> bool:
         """`query` has no columns."""
@@ -199,7 +224,10 @@ class SourceReader:
             for role_oid, names in names_by_role.items():
                 ordered_names += names
                 for start in range(0, len(names), RELATION_BATCH_SIZE):
-                    batch = [queries[name] for name in names[start : start + RELATION_BATCH_SIZE]]
+                    batch = []
+                    for name in names[start : start + RELATION_BATCH_SIZE]:
+                        statements += self._get_access(name).preparation
+                        batch.append(queries[name])
                     statements += self._build_batch(role_oid, batch, type_name), "ROLLBACK TO scan"
         if not statements:
             return {}
