@@ -6,19 +6,10 @@ import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
-from tests.postgres.objects.databases import SOURCE, DatabasePair, open_connection, parse_case
+from tests.postgres.objects.databases import SOURCE, DatabasePair, open_connection
 from tests.postgres.objects.test_source_resources import LONG_WAIT_QUERY, MIGRATION_CASE
 
 pytestmark = pytest.mark.extended
-
-
-@pytest.mark.xfail(reason="pgcopy-12", raises=AssertionError)
-def test_array_constant_that_names_an_index_of_its_own_table_moves(servers):
-    case = """-- setup
-    CREATE TABLE item (id int); CREATE INDEX item_id ON item (id);
-    ALTER TABLE item ADD names regclass[] DEFAULT '{item_id}';
-    """
-    DatabasePair(servers, parse_case(case)).assert_move_succeeds("dump")
 
 
 @pytest.mark.xfail(reason="pgcopy-5", raises=AssertionError)

@@ -84,6 +84,17 @@ CASES = {
         COMMENT ON INDEX a_pkey IS 'a'; CREATE TABLE b (id int REFERENCES a)""",
         "SELECT names[1] = 'item_id'::regclass FROM indexes",
     ),
+    "cycle_of_array_constants": (
+        """CREATE TABLE item (id int); CREATE INDEX "é's" ON item (id); INSERT INTO item VALUES (1);
+        CREATE VIEW listed AS TABLE item; CREATE DOMAIN types AS regtype[];
+        ALTER TABLE item ADD names regclass[] DEFAULT '{é''s,NULL,pg_class}', ADD types types,
+            ADD CHECK (names <> '{listed}');
+        CREATE FUNCTION list_names() RETURNS regclass[] LANGUAGE sql
+            AS $$ SELECT '{"item"}'::"regclass"[] $$;
+        ALTER DOMAIN types SET DEFAULT '{item}'""",
+        """INSERT INTO item DEFAULT VALUES
+        RETURNING names[1] = '"é''s"'::regclass AND types[1] = 'item'::regtype""",
+    ),
     "foreign_key_with_the_next_generated_name": (
         "CREATE TABLE p (id int PRIMARY KEY) PARTITION BY LIST (id);"
         "CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1); CREATE TABLE c (id int REFERENCES p);"
@@ -128,6 +139,8 @@ def test_schema_moves(servers, name):
         f"-- superuser setup\n{PRIVATE_FUNCTION}",
         f"-- superuser setup\n{PRIVATE_FUNCTION}"
         "ALTER TABLE person ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON person USING (id = 0)",
+        f"-- superuser setup\n{PRIVATE_FUNCTION} GRANT ALL ON FUNCTION fold TO PUBLIC;"
+        "ALTER TABLE person ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON person USING (id = 0)",
         "-- setup\nCREATE TABLE person (id int PRIMARY KEY, name text);"
         "INSERT INTO person SELECT generate_series(1, 3000); CREATE INDEX ON person (lower(name));"
         "ALTER DATABASE :database SET temp_buffers = '64MB'",
@@ -136,7 +149,13 @@ def test_schema_moves(servers, name):
         "INSERT INTO person SELECT generate_series(1, 3000), 'a';"
         "CREATE CAST (kind AS text) WITH INOUT AS IMPLICIT",
     ],
-    ids=["function_that_needs_grants", "row_security", "temp_buffers", "implicit_cast_of_key"],
+    ids=[
+        "function_that_needs_grants",
+        "row_security",
+        "inlined_function",
+        "temp_buffers",
+        "implicit_cast_of_key",
+    ],
 )
 def test_late_row_gets_its_index_entry(servers, script):
     pair = DatabasePair(servers, parse_case(script))
@@ -212,13 +231,6 @@ def test_database_whose_setting_names_an_absent_tablespace_moves(servers, settin
 def test_function_that_needs_grants_moves_under_row_security(servers):
     script = f"{PRIVATE_FUNCTION} ALTER TABLE person ENABLE ROW LEVEL SECURITY"
     DatabasePair(servers, parse_case(f"-- superuser setup\n{script}")).assert_move_succeeds("dump")
-
-
-@pytest.mark.xfail(reason="pgcopy-18: the source's planner inlines the function", strict=True)
-def test_public_function_that_needs_a_schema_moves_under_row_security(servers):
-    script = f"""-- superuser setup\n{PRIVATE_FUNCTION} GRANT ALL ON FUNCTION fold TO PUBLIC;
-    ALTER TABLE person ENABLE ROW LEVEL SECURITY"""
-    DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")
 
 
 @pytest.mark.parametrize("columns", ["LIKE event INCLUDING ALL", "id serial"])

@@ -14,7 +14,7 @@ from tenantshift.postgres.schema.script import (
 )
 
 _NAME = re.compile(rb"%s\.(?:%s|[-+*/<>=~!@#%%^&|`?]+)" % (IDENTIFIER, IDENTIFIER))
-_ARRAY_CONSTANT = re.compile(rb"""'((?:[^']|'')*+)'::"reg\w+"\[\]""")
+ARRAY_CONSTANT = re.compile(rb"""'((?:[^']|'')*+)'::("reg\w+"\[\])""")
 _CREATION = re.compile(
     STATEMENT_PREFIX
     + rb"CREATE (?:[A-Z]+ )*?(?:TABLE|VIEW|SEQUENCE|TYPE|DOMAIN|FUNCTION|PROCEDURE|AGGREGATE"
@@ -23,8 +23,8 @@ _CREATION = re.compile(
 
 
 def _list_constant_names(entry: DumpEntry) -> set[bytes]:
-    constants = _ARRAY_CONSTANT.findall(entry.text) if b'"[]' in entry.text else []
-    texts = (constant.replace(b'\\"', b"\0").replace(b'"', b"") for constant in constants)
+    constants = ARRAY_CONSTANT.findall(entry.text) if b'"[]' in entry.text else []
+    texts = (constant.replace(b'\\"', b"\0").replace(b'"', b"") for constant, _ in constants)
     return {name for text in texts for name in _NAME.findall(text.replace(b"\0", b'"'))}
 
 
@@ -33,8 +33,8 @@ def _find_created_name(entry: DumpEntry) -> bytes | None:
     return match[1] if match else find_index_name(entry.text)
 
 
-def delay_array_constants(entries: list[DumpEntry]) -> list[DumpEntry]:
-    """Whatever names a delayed object is delayed too. A cycle leaves the order unchanged."""
+def delay_array_constants(entries: list[DumpEntry]) -> list[DumpEntry] | None:
+    """Whatever names a delayed object is delayed too. Return None for a cycle."""
     constant_names = [_list_constant_names(entry) for entry in entries]
     if not any(constant_names):
         return entries
@@ -56,4 +56,4 @@ def delay_array_constants(entries: list[DumpEntry]) -> list[DumpEntry]:
         while ready := [i for i in delayed if prerequisites[i] <= ordered.keys()][:1]:
             delayed.remove(ready[0])
             ordered[ready[0]] = entries[ready[0]]
-    return entries if delayed else list(ordered.values())
+    return None if delayed else list(ordered.values())

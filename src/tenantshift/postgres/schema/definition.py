@@ -10,6 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tenantshift.postgres.schema.amendments import REACTIVATION_SCRIPT, read_amendments
+from tenantshift.postgres.schema.constant_cycles import replace_array_constants
 from tenantshift.postgres.schema.constant_order import delay_array_constants
 from tenantshift.postgres.schema.corrections import build_correction_script
 from tenantshift.postgres.schema.cycle_marks import correct_cycle_marks
@@ -101,7 +102,9 @@ async def build_definition(
 
     def hash_and_compress() -> SchemaDefinition:
         dumped = split_entries(correct_cycle_marks(quote_extract_fields(script)))
-        dumped = order_indexes(delay_array_constants(dumped), index_orders)
+        ordered = delay_array_constants(dumped)
+        dumped, constant_script = (ordered, b"") if ordered else replace_array_constants(dumped)
+        dumped = order_indexes(dumped, index_orders)
         amendments.attach_extension_stubs(dumped)
         entries = [
             RestoreEntry(
@@ -112,7 +115,7 @@ async def build_definition(
             for entry in dumped
         ]
         digests = [entry.digest for entry in entries]
-        entries.append(RestoreEntry(b"", ending.encode(encoding), b""))
+        entries.append(RestoreEntry(b"", constant_script + ending.encode(encoding), b""))
         contents = hash_inventory(inventory, properties) + b"".join(digests)
         return SchemaDefinition(
             hashlib.sha256(contents).hexdigest()[:32],

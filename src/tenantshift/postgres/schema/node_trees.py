@@ -11,6 +11,12 @@ from tenantshift.postgres.schema.stored_values import (
     read_integer,
 )
 
+# The type has no input function. `byteasend` returns a copy of its argument.
+TREE_FUNCTION = "pg_temp.tenantshift_copy_tree"
+CREATE_TREE_FUNCTION = f"""
+CREATE FUNCTION {TREE_FUNCTION}(bytea) RETURNS pg_node_tree LANGUAGE internal STRICT AS 'byteasend'
+"""
+
 # A name's spaces and braces are escaped, so no name can look like either pattern.
 _CONSTANT = re.compile(rb"(\{CONST :consttype (\d+) [^[}]*\[ )([-\d ]*)")
 _TYPE_FIELD = re.compile(rb"( :[a-z_]*typ(?:e|es|eid|id) )(\d+|\(o[ \d]*)", re.IGNORECASE)

@@ -8,7 +8,7 @@ contains their OIDs. Any other database needs `renumber_types`.
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.session import SqlSession
 
-_EXPRESSION_COLUMNS = {
+EXPRESSION_COLUMNS = {
     "pg_attrdef": "adbin",
     "pg_constraint": "conbin",
     "pg_index": "indexprs, indpred",
@@ -27,7 +27,7 @@ EXPRESSION_TREES = " UNION ALL ".join(
     f"SELECT concat({columns}), {_ADDRESSES.get(catalog, 'tableoid, oid')} "
     f"FROM {catalog} WHERE {_OID_COLUMNS.get(catalog, 'oid')} >= 16384"
     + (_IS_PERMANENT_RULE if catalog == "pg_rewrite" else "")
-    for catalog, columns in _EXPRESSION_COLUMNS.items()
+    for catalog, columns in EXPRESSION_COLUMNS.items()
 )
 TYPE_PARTS = """parts(whole, part) AS MATERIALIZED (
     SELECT oid, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END FROM pg_type

@@ -11,7 +11,11 @@ import msgspec
 from tenantshift.postgres.confinement import SUPPRESS_EVENT_TRIGGERS
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.index_builds import IndexBuilder
-from tenantshift.postgres.schema.node_trees import replace_type_oids
+from tenantshift.postgres.schema.node_trees import (
+    CREATE_TREE_FUNCTION,
+    TREE_FUNCTION,
+    replace_type_oids,
+)
 from tenantshift.postgres.schema.stored_values import ContainerType
 from tenantshift.postgres.schema.tables import build_truncation
 from tenantshift.postgres.session import SqlSession
@@ -62,11 +66,6 @@ WHERE c.oid < 12000 AND relkind = 'r' AND tree.atttypid = 'pg_node_tree'::regtyp
 _TREES_QUERY = """
 SELECT {key}, convert_to({column}::text, getdatabaseencoding()) FROM {catalog}
 WHERE {key} >= 16384 AND {column} IS NOT NULL
-"""
-# The type has no input function. `byteasend` returns a copy of its argument.
-_TREE_FUNCTION = "pg_temp.tenantshift_copy_tree"
-_CREATE_TREE_FUNCTION = f"""
-CREATE FUNCTION {_TREE_FUNCTION}(bytea) RETURNS pg_node_tree LANGUAGE internal STRICT AS 'byteasend'
 """
 # Arrays come first: resolving `&&` reads the types of an extension that is in pg_catalog.
 _REFERENCES_QUERY = """
@@ -126,9 +125,9 @@ async def _replace_oids(session: SqlSession, changes: Mapping[int, int]) -> None
     references = await session.fetch_rows(_REFERENCES_QUERY)
     await session.execute(
         SUPPRESS_EVENT_TRIGGERS,
-        _CREATE_TREE_FUNCTION,
+        CREATE_TREE_FUNCTION,
         *await _build_tree_updates(session, changes),
-        f"DROP FUNCTION {_TREE_FUNCTION}",
+        f"DROP FUNCTION {TREE_FUNCTION}",
         *(_build_reference_update(f"unnest({arrays})", *row) for row in references),
     )
 
@@ -141,7 +140,7 @@ async def _build_tree_updates(session: SqlSession, changes: Mapping[int, int]) -
         query = _TREES_QUERY.format(catalog=catalog, column=column, key=key)
         for oid, tree in await session.fetch_rows(query):
             if (new_tree := replace_type_oids(tree, changes, containers)) != tree:
-                value = f"{_TREE_FUNCTION}(decode('{new_tree.hex()}', 'hex'))"
+                value = f"{TREE_FUNCTION}(decode('{new_tree.hex()}', 'hex'))"
                 statements.append(f"UPDATE {catalog} SET {column} = {value} WHERE {key} = '{oid}'")
             await asyncio.sleep(0)
     return statements
