@@ -4,7 +4,10 @@
 
 **Cause.** pgcopy-10's search for settings' names omitted the defaults of parameters, and the settings of the agents' own sessions.
 
-**Fix.** It searches the defaults too, at no further cost. A function that reads `statement_timeout` or a similar setting stays open, with no
-attempt: the owner's value would cancel long index builds.
+**Fix.** It searches the defaults too, at no further cost. The owner's `statement_timeout` would cancel a long build, so that and the
+other settings of the agents' sessions become temporary `SET` clauses of the functions. The source's check and later rounds set them
+after their statement's timer has started.
 
-**Test.** `test_index_that_names_a_setting_in_a_default_keeps_its_entries`, with an expected failure.
+**Cost.** If an index reads a setting, each call of an index's function assigns about 15 settings during the build.
+
+**Test.** `test_index_that_names_a_setting_in_a_default_keeps_its_entries`, and tests/postgres/objects/test_index_settings.py.

@@ -8,10 +8,13 @@ a control character, and a view that selects from itself. Each passed `--dry-run
 
 **Fix.** `--dry-run` and the move refuse the view by name. No query can read it. Two views that select from each other still move.
 
-**Cost.** One more scan of the views' rules in each check.
+The target stages a `geometry`, `geography` or `circle` column as `bytea`. PostGIS does not check hexadecimal input, and a circle is
+built from its three numbers. XML is stored without being parsed. The rows' hashes are compared as before.
 
-**Remainder.** The values still roll the move back, and no fix was attempted. `COPY` calls the input function in either format,
-so each type would need its own reconstruction.
+**Cost.** One more scan of the views' rules in each check. A table with one of those three types is loaded through a temporary table
+instead of one `COPY`. That was not timed.
 
-**Test.** test_recursive_views.py and test_rejected_values.py in tests/postgres/objects.
-`test_value_that_its_type_rejects_as_input_moves` is expected to fail.
+**Remainder.** Such a value inside an array, and a circle or XML inside a row, still roll the move back. So does such a circle that is
+inserted into a table without a key during a `stream` move.
+
+**Test.** test_recursive_views.py and test_rejected_values.py in tests/postgres/objects. The array is expected to fail.

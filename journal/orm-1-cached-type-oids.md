@@ -14,7 +14,9 @@ with different OIDs could then share no template.
 
 **Cost.** One more session and about 40 catalog updates for such a tenant, and one for each expression that uses its types.
 
-**Remainder.** The OIDs change as before if an agent has an older release, or if an extension's script fills a table that has a column
-of a type that is not built in. The latter logs `type_oids_not_kept`. So clients are still disconnected. See also [types-2](types-2-data-in-constants.md).
+**Follow-up.** Since [types-5](types-5-values-of-extensions.md), no OID changes. So a move no longer disconnects these clients, or refuses
+their logins for milliseconds. The tests that expected a disconnection now expect the connection and its OIDs to last.
+See also [types-2](types-2-data-in-constants.md).
 
-**Test.** tests/postgres/objects/test_type_oids.py.
+**Test.** tests/postgres/objects/test_type_oids.py, `test_tenant_keeps_its_connections_and_type_oids` and
+`test_move_of_a_tenant_with_its_own_types_refuses_no_login`.

@@ -12,8 +12,16 @@ That gave wrong entries to an index whose function reads another setting, such a
 because only the source's session inherits the database's settings. Both sides now also apply each setting whose name a
 function or an index contains, except the agent's own start-up options, transaction modes and `temp_buffers`.
 
-**Cost and remainder.** One query for each other setting of the owner. An index can still get wrong entries if its function
-computes the setting's name, or reads `temp_buffers`, a transaction mode or a server-wide value that differs on the target.
+A computed name still escaped that search. If any function that an index can reach reads a setting, both sides now apply all of the
+owner's settings, [within the functions](last-1-settings-in-defaults.md) if an agent's session overrides them. An index that names one
+of 13 others, such as `temp_buffers` or `transaction_isolation`, is refused until the operator accepts it.
 
-**Test.** `tests/postgres/objects/test_ordinary_schemas.py`: `test_late_row_gets_its_index_entry` and
-`test_index_that_reads_a_setting_by_name_keeps_its_entries`, whose computed name is an expected failure.
+**Lead that was not confirmed.** A tenant's `session_replication_role` or `default_table_access_method` never reached an agent's statement:
+the first is a superuser's setting, and the second a start-up option.
+
+**Cost and remainder.** Two more catalog queries on the source, and one on the target. An index can still get wrong entries if it computes
+the name of one of those 13, or reads a setting only through an operator, a view or a computed call in a body that is a string.
+A server-wide value that differs on the target changes the function's result there, but the index agrees with it.
+
+**Test.** In tests/postgres/objects: test_index_settings.py, and `test_late_row_gets_its_index_entry` and
+`test_index_that_reads_a_setting_by_name_keeps_its_entries` in test_ordinary_schemas.py.

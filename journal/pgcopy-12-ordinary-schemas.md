@@ -11,8 +11,10 @@ the default of its base type silently.
 **Fix.** The SQL functions of an extension that an expression uses get stubs. `corrections.py` restores the members'
 privileges, a child's storage and compression, and the domain. The inventory ignores a `DEFAULT NULL` without effect.
 `constant_order.py` delays an object until those that its constants name exist, including indexes and operators.
+In a cycle, such as a default that names its own table's index, each name is restored as a random number. `constant_cycles.py` replaces
+its bytes in the stored expressions at the end.
 
-**Cost and remainder.** A cycle of such constants, such as a default that names its own table's index, still rolls back.
+**Cost and remainder.** A schema with such a cycle shares no template, and still rolls back on a big-endian server.
 The members' privileges count as granted afterwards, so a later `pg_dump` prints them.
 
 **Test.** `tests/postgres/objects/test_ordinary_schemas.py`: `test_schema_moves`.

@@ -10,7 +10,11 @@ Found by a model that tested PostgreSQL copies.
 
 **Cost and remainder.** With row security, or without such a role, the substitute remains. During the build on the target,
 it may use the schemas that an ordinary role was granted, and superusers' functions that are neither volatile nor `SECURITY DEFINER`.
-But the source's planner inlines an SQL function that `PUBLIC` may execute, and a live database's grants must not change. If that
-function needs a schema, the error names the grant, and `--dry-run` does not.
 
-**Test.** `tests/postgres/objects/test_ordinary_schemas.py`: the cases `function_that_needs_grants` and `row_security`.
+**Follow-up.** The source's planner inlines an SQL function that `PUBLIC` may execute, which needs the schemas in its body. A live
+database's grants must not change, and a view of all rows for the ordinary role would bypass row security. So before each read, that role
+plans a view without rows. The session caches the inlined expressions, and the substitute's query uses them.
+That costs one more plan for each read of such a table. A cache invalidation between the two statements still rolls the move back,
+and the source does not check that index's entries.
+
+**Test.** `tests/postgres/objects/test_ordinary_schemas.py`: the cases `function_that_needs_grants`, `row_security` and `inlined_function`.

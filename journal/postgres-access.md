@@ -83,6 +83,7 @@ common member, which the first move to a server without that group creates.
 Only binary upgrade mode can assign OIDs, and rewriting them means editing stored expression trees. So
 a move of a tenant with its own types raises `types_epoch`, and PgBouncer disconnects older clients.
 It is an epoch rather than a flag, so a PgBouncer that missed a move still notices.
+Since [orm-1](orm-1-cached-type-oids.md), a move keeps every OID and leaves that epoch unchanged.
 
 Every table has a row type. Counting those would disconnect every tenant, and ignoring them made a client
 that had registered one decode its rows as text, or as another table's. If nothing uses a row type, its

@@ -16,7 +16,8 @@ A partial index must also have as many rows as its predicate selects.
 A GIN, GiST, SP-GiST or BRIN index must find each row by that row's own key, with `=`, `~=`, `@>` or `&&`, or by all lexemes
 of a `tsvector`. That takes quadratic time if many rows match one key, so each key column gets 2 s, and 0.8 ms more for each page that
 the scan has passed. One limit for the whole table came first, and missed the newest rows. A `tsvector` index is also searched for
-each ASCII letter as a prefix, which reveals an additional entry such as a stop word.
+each ASCII letter as a prefix, and for each ASCII stop word of the owner's configuration, which reveals additional entries.
+The check turns index scans on, because a database that had disabled them passed it with any entries.
 
 **Cost and remainder.** The first round evaluates such an index twice more. In those four methods, the check misses the rows
 that it skips, other additional entries, and operator classes without such an operator. No SQL lists an

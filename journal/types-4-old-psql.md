@@ -6,6 +6,10 @@
 
 **Fix.** It prefers one that has the command. Removing the command was rejected, because it keeps a script from running shell commands.
 
-**Remainder.** A host that has only older releases of `psql` still rolls such moves back. No test shows that, because the suite has none.
+**Follow-up.** On a host that has only older releases, the agent sends each statement through its own session. No text can become a
+command of `psql` then. That costs a round trip for each statement.
 
-**Test.** tests/unit/postgres/test_psql_selection.py. The moves from 18 to 16.4 now succeed.
+**Lead that was not confirmed.** An old `pg_dump` can leave a name's newline in a comment (CVE-2025-8715). The case `newlines_in_names.sql`
+has such names for 15 kinds of object, and moved from and to 16.4 unchanged.
+
+**Test.** tests/unit/postgres/test_psql_selection.py and tests/postgres/objects/test_old_psql.py.

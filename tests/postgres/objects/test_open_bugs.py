@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
-from tests.postgres.objects.databases import SOURCE, DatabasePair, open_connection
+from tests.postgres.objects.databases import SOURCE, DatabasePair, open_connection, parse_case
 from tests.postgres.objects.test_source_resources import LONG_WAIT_QUERY, MIGRATION_CASE
 
 pytestmark = pytest.mark.extended
@@ -24,3 +24,13 @@ def test_migration_with_a_lower_deadlock_timeout_succeeds_during_a_move(servers)
             is_committed = True
     pair.finish_move(operation_id)
     assert is_committed
+
+
+@pytest.mark.xfail(reason="pool-reset", strict=True, raises=psycopg.OperationalError)
+def test_session_can_be_reset_after_a_cutover(servers):
+    pair = DatabasePair(servers, parse_case("-- setup\nCREATE TABLE item (id int)"))
+    servers.cluster.run_json("tenant", "pool-mode", pair.tenant, "session")
+    with open_connection(servers.wait_for_pooled_conninfo(pair.tenant)) as connection:
+        connection.execute("INSERT INTO item VALUES (1)")
+        pair.assert_move_succeeds("dump")
+        connection.execute("RESET ALL")
