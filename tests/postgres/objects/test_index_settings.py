@@ -1,5 +1,6 @@
 """An index's functions get the application's settings, and the agents' statements do not."""
 
+import psycopg
 import pytest
 
 from tests.postgres.objects.databases import REFERENCE, SOURCE, TARGET, DatabasePair, parse_case
@@ -70,7 +71,20 @@ def test_timeout_of_the_owner_does_not_cancel_an_index_build(servers):
     DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")
 
 
-def test_nested_function_keeps_the_path_of_its_caller(servers):
+@pytest.mark.parametrize(
+    "other_use",
+    [
+        "",
+        pytest.param(
+            "CREATE TABLE item (name text CHECK (name <> get_suffix()))",
+            marks=pytest.mark.xfail(
+                reason="nested-path", strict=True, raises=psycopg.errors.AssertFailure
+            ),
+        ),
+    ],
+    ids=["nested_only", "also_direct"],
+)
+def test_nested_function_keeps_the_path_of_its_caller(servers, other_use):
     """nested-path."""
     script = f"""-- setup
     CREATE SCHEMA private;
@@ -79,7 +93,7 @@ def test_nested_function_keeps_the_path_of_its_caller(servers):
     CREATE FUNCTION get_suffix() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN get_name(); END';
     CREATE FUNCTION tag(int) RETURNS text IMMUTABLE SET search_path = private
         RETURN $1 || public.get_suffix(); {TABLE_SETUP}"""
-    move_with_late_row(servers, script, ("0private", "1private"))
+    move_with_late_row(servers, script + other_use, ("0private", "1private"))
 
 
 def test_settings_that_a_function_names_do_not_control_the_copy(servers):
@@ -113,3 +127,12 @@ def test_index_that_reads_an_unreproducible_setting_is_refused(servers, setting,
     pair = DatabasePair(servers, parse_case(script))
     assert setting in pair.get_blocked_reason()
     pair.assert_move_is_refused("dump", "public.by_tag")
+
+
+@pytest.mark.xfail(reason="pgcopy-10", strict=True, raises=psycopg.errors.AssertFailure)
+def test_index_that_computes_the_name_of_an_unreproducible_setting_keeps_its_entries(servers):
+    script = f"""-- setup
+    ALTER DATABASE :database SET temp_buffers = '9MB'; SET temp_buffers = '9MB';
+    CREATE FUNCTION tag(int) RETURNS text IMMUTABLE
+        RETURN $1 || current_setting('temp_' || 'buffers'); {TABLE_SETUP}"""
+    move_with_late_row(servers, script, ("09MB", "19MB"))

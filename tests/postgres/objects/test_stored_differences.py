@@ -29,6 +29,11 @@ INSERT INTO sale SELECT '2000-01-01 20:00+00' FROM generate_series(1, 50000);
 SET TimeZone = 'Australia/Sydney';
 INSERT INTO sale SELECT '2001-01-01 20:00+00' FROM generate_series(1, 150000);
 """
+REPLACED_FUNCTION = """
+CREATE FUNCTION list_ids(int) RETURNS int[] IMMUTABLE RETURN ARRAY[$1, 0];
+CREATE TABLE sale AS SELECT 1 AS id; CREATE INDEX by_day ON sale USING gin (list_ids(id));
+CREATE OR REPLACE FUNCTION list_ids(int) RETURNS int[] IMMUTABLE RETURN ARRAY[$1];
+"""
 SECURED = "ALTER TABLE sale ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY"
 
 
@@ -56,11 +61,15 @@ def accept_difference(servers, pair, name):
         + "ALTER DATABASE :database SET enable_indexscan = off;"
         + "ALTER DATABASE :database SET enable_bitmapscan = off;"
         + "ALTER DATABASE :database SET random_page_cost = 1000",
+        pytest.param(
+            REPLACED_FUNCTION,
+            marks=pytest.mark.xfail(reason="journal 14: additional GIN entries", strict=True),
+        ),
     ],
     ids=[
         *("btree", "hash", "missing_rows", "additional_rows", "secured", "citext"),
         *("gin", "gist", "text_search", "additional_lexeme", "late_rows", "same_initial"),
-        "disabled_index_scans",
+        *("disabled_index_scans", "replaced_function"),
     ],
 )
 def test_index_that_was_written_under_other_settings_is_refused(servers, script):
