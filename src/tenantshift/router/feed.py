@@ -46,8 +46,13 @@ async def follow_feed(
             yield changes
         if refresh_interval_seconds is not None and not changes.has_more:
             # The reply to this report is discarded, because the next refresh repeats it.
-            await _poll_until_answered(orchestrators, replace(request, cursor=cursor), positions)
-            await asyncio.sleep(refresh_interval_seconds)
+            report = replace(request, cursor=cursor)
+            await _poll_until_answered(orchestrators, report, positions)
+            # If that orchestrator restarts, the others must not have only an overdue report.
+            async with asyncio.TaskGroup() as tasks:
+                task = tasks.create_task(orchestrators.notify_others(report, REPLY_TIMEOUT_SECONDS))
+                await asyncio.sleep(refresh_interval_seconds)
+                task.cancel()
 
 
 async def list_routes(

@@ -1,10 +1,19 @@
 """Calls to whichever orchestrator of a region answers."""
 
+import contextlib
 from collections.abc import Sequence
+from functools import partial
 from random import Random
 
+from tenantshift.concurrency.retry import retry_transient_errors
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import TRANSIENT_ERRORS, InvalidRequestError, UnavailableError
+from tenantshift.protocol.errors import (
+    TRANSIENT_ERRORS,
+    InvalidRequestError,
+    TenantshiftError,
+    UnavailableError,
+)
 from tenantshift.protocol.network import ReplyT, Request
 
 
@@ -34,3 +43,13 @@ class OrchestratorClient:
                 self._addresses.remove(address)
                 self._addresses.append(address)
         raise UnavailableError(f"no orchestrator answered: {'; '.join(failures)}")
+
+    async def notify_others(self, request: Request[ReplyT], timeout_seconds: float) -> None:
+        """Repeat `request` until each orchestrator except the current one has answered."""
+        with contextlib.suppress(TenantshiftError):
+            await gather_all(
+                retry_transient_errors(
+                    partial(self._network.call, address, request, timeout_seconds)
+                )
+                for address in self._addresses[1:]
+            )
