@@ -142,13 +142,17 @@ def build_poolers(layout: Layout, region: str) -> list[ProcessSpec]:
     identities = _list_pooler_shards(layout, region)
     shards = tuple(tuple(_describe_pooler(layout, item) for item in shard) for shard in identities)
     specs = []
-    for pooler in itertools.chain(*identities):
+    poolers = [(index, pooler) for index, shard in enumerate(identities) for pooler in shard]
+    for shard_index, pooler in poolers:
         directory = str(layout.get_data_directory(pooler))
         settings = PoolerSettings(
             **layout.get_common_settings(pooler),
             data_directory=directory,
             sql_address=layout.get_address(pooler, "sql"),
             parameters=_format_parameters(fleet.pgbouncer.parameters),
+            orchestrator_addresses=layout.get_orchestrator_addresses(region),
+            shard_index=shard_index,
+            shard_count=len(shards),
         )
         specs.append(ProcessSpec(pooler, "tenantshift.pgbouncer.instance", settings))
         for sidecar in _list_sidecars(pooler):

@@ -36,6 +36,8 @@ from tenantshift.protocol.types import ServerEndpoint
 from tenantshift.runtime.addresses import find_local_address
 
 ANNOUNCEMENT_INTERVAL_SECONDS = 0.5
+STARTUP_INTERVAL_SECONDS = 0.1
+"""While PgBouncer does not answer, so that `status` shows its start soon after `up` returns."""
 REPORT_TIMEOUT_SECONDS = 2.0
 PROBE_TIMEOUT_SECONDS = 0.5
 LOGIN_TIMEOUT_SECONDS = 1.5
@@ -81,8 +83,11 @@ class Sidecar:
             for address in self._settings.orchestrator_addresses:
                 tasks.create_task(self._announce_periodically(address))
             while True:
-                await asyncio.sleep(ANNOUNCEMENT_INTERVAL_SECONDS)
+                await asyncio.sleep(self._get_interval_seconds())
                 await self._refresh_report()
+
+    def _get_interval_seconds(self) -> float:
+        return ANNOUNCEMENT_INTERVAL_SECONDS if self._report else STARTUP_INTERVAL_SECONDS
 
     async def _refresh_report(self) -> None:
         previous, report = self._report, None
@@ -105,7 +110,7 @@ class Sidecar:
             )
             with contextlib.suppress(TenantshiftError):
                 await self._network.call(address, request, ANNOUNCEMENT_INTERVAL_SECONDS)
-            await asyncio.sleep(ANNOUNCEMENT_INTERVAL_SECONDS)
+            await asyncio.sleep(self._get_interval_seconds())
 
     @contextlib.asynccontextmanager
     async def _locate_primary(self, server: ServerEndpoint) -> AsyncIterator[PrimaryAddress]:

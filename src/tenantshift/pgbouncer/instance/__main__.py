@@ -14,6 +14,7 @@ from tenantshift.pgbouncer.instance import configuration, files, handover, progr
 from tenantshift.pgbouncer.instance.cancellation import CancelForwarder
 from tenantshift.pgbouncer.instance.child import WatchdogProcess
 from tenantshift.pgbouncer.instance.console import Console
+from tenantshift.pgbouncer.instance.initial_routes import load_initial_routes
 from tenantshift.pgbouncer.instance.leases import PrimaryLeases
 from tenantshift.pgbouncer.instance.missed_moves import follow_missed_moves
 from tenantshift.pgbouncer.instance.pooler import Pooler
@@ -47,6 +48,7 @@ class PoolerSupervisor:
         self, settings: PoolerSettings, context: ProcessContext, service_directory: ServiceDirectory
     ) -> None:
         self._service_directory = service_directory
+        self._settings = settings
         self._context = context
         self._directory = directory = service_directory.path.absolute()
         self._program = program.find_pgbouncer()
@@ -141,6 +143,7 @@ class PoolerSupervisor:
         """Start PgBouncer again whenever it has ended."""
         if previous is None:
             await follow_missed_moves(self._context.environment.network, self._pooler.table)
+            await load_initial_routes(self._context.environment, self._settings, self._pooler.table)
         for key, expiry in previous.lease_expiries.items() if previous else ():
             self._leases.request_lease(key, None, expiry)
         keys = self._pooler.request_leases()

@@ -20,3 +20,9 @@ class PoolerSettings(ProcessSettings, frozen=True, kw_only=True):
     parameters: Annotated[dict[str, str], Meta(description="JSON object of PgBouncer settings")] = (
         field(default_factory=dict)
     )
+    orchestrator_addresses: Annotated[
+        tuple[str, ...],
+        Meta(description="JSON list of RPC addresses, for a start without stored routes"),
+    ] = ()
+    shard_index: int = 0
+    shard_count: int = 1
