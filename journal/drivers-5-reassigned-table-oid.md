@@ -21,4 +21,7 @@ would count toward the file budget and be missing on standbys.
 
 **Remainder.** A new table can get a former OID while no agent runs, or while the counter passes them, at 250,000 a second.
 
+**Failed attempt.** The import inserted the reservations and rolled them back, so that no query would show them. With the agent paused,
+later tables still got former OIDs, with or without a `VACUUM` of `pg_class`. PostgreSQL can prune such rows at any time.
+
 **Test.** tests/postgres/test_relation_oids.py.

@@ -16,5 +16,8 @@ the poll.
 alter its relations. A session's own `SET` is not visible, and the watchdog polls at most every 5 ms. A cycle through two of the application's sessions can still abort one, if its check falls within one
 poll of the cycle's closing.
 
+**Failed attempt.** `pg_dump` got a lock timeout of 20 ms, and was repeated. A migration with `deadlock_timeout = 1ms` still failed in
+three of three runs, when its second statement started during such a wait. Only a superuser can lower that setting by default.
+
 **Test.** `tests/postgres/objects/test_source_resources.py`: `test_migration_succeeds_*` and
 `test_concurrent_index_build_does_not_wait_for_the_first_round`.
