@@ -13,6 +13,7 @@ give the same advice, instead of telling the operator to drop the databases.
 
 The members must be stopped first. The `retest` tester, a model, found that PostgreSQL's recovery stayed open otherwise
 (retest-4), probably because running agents report the replaced catalog's incarnation to the new one.
+`tests/postgres/test_replaced_catalog.py` follows the corrected advice.
 
 **Rejected.** Requiring an equal identity would stop each member that was absent during a recovery and a rebuild. Lowering the
 catalog's incarnation would drop the tenants of the other history, if its disks were only unmounted.
