@@ -97,6 +97,19 @@ def test_role_without_login_on_the_target_is_refused(tenant, failpoint):
     tenant.assert_can_read()
 
 
+def test_disabled_role_that_a_dump_has_restored_gets_its_login_back(cluster, tenant):
+    """`pg_dumpall --roles-only` omits the record that an agent has disabled the role."""
+    other = AdoptedTenant(cluster, TARGET)
+    tenant.execute(TARGET, f"CREATE ROLE {{0}} NOLOGIN CREATEDB IN ROLE {other.owner}")
+    tenant.assert_move_is_refused('"{0}" is NOLOGIN')  # It would gain access to `other`.
+    tenant.execute(TARGET, f"REVOKE {other.owner} FROM {{0}}")
+
+    plan = cluster.run_json("move", tenant.name, f"--to={TARGET}", "--dry-run")
+    assert not plan["blocked_reason"]
+    tenant.move()
+    tenant.assert_can_read()
+
+
 def test_password_follows_the_tenant_to_a_server_with_an_older_one(tenant):
     tenant.execute(TARGET, "CREATE ROLE {0} LOGIN PASSWORD 'unrelated'")
     tenant.move()

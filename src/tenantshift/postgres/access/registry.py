@@ -209,7 +209,7 @@ class RoleRegistry:
         await self._server.execute(departures.build_confirmation_statement(roles))
 
     async def _replace_disabled_roles(self, roles: dict[str, DatabaseRole]) -> None:
-        if not (names := await role_sql.list_disabled_roles(self._server, list(roles))):
+        if not (names := await role_sql.list_replaceable_roles(self._server, [*roles.values()])):
             return
         for actual in await role_sql.read_roles(self._server, names):
             role, name = roles[actual.name], quote_identifier(actual.name)

@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tenantshift.postgres.access.role_uses import find_using_databases
 from tenantshift.postgres.catalog_text import build_restoring_statements
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.privileges import build_annotation_statements, build_set_clause
@@ -167,6 +168,10 @@ _DISABLED_ROLES_QUERY = """
 SELECT rolname FROM tenantshift.roles JOIN pg_authid ON oid = role_oid
 WHERE is_disabled AND NOT rolcanlogin AND coalesce(rolname = ANY(%s::name[]), true)
 """
+_ERASED_LOGINS_QUERY = """
+SELECT rolname FROM pg_authid
+WHERE rolname = ANY(%s::name[]) AND NOT rolcanlogin AND rolpassword IS NULL
+"""
 
 
 class RoleHistory(Struct, frozen=True):
@@ -274,14 +279,27 @@ async def list_disabled_roles(server: PostgresServer, names: list[str] | None = 
     return await server.fetch_column(_DISABLED_ROLES_QUERY, names)
 
 
+async def list_replaceable_roles(server: PostgresServer, required: list[DatabaseRole]) -> list[str]:
+    """Return the roles that an agent has disabled, also if a dump and restore has lost that record.
+
+    Such a login role has neither LOGIN nor a password here, and no database uses it.
+    """
+    disabled = await list_disabled_roles(server, [role.name for role in required])
+    logins = {role.name for role in required if role.can_log_in and role.kind is RoleKind.TENANT}
+    names = await server.fetch_column(_ERASED_LOGINS_QUERY, list(logins.difference(disabled)))
+    used = await find_using_databases(server, names) if names else {}
+    return [*disabled, *(name for name in names if name not in used)]
+
+
 async def plan_role_changes(
     server: PostgresServer, required: list[DatabaseRole]
 ) -> tuple[dict[str, DatabaseRole], list[str]]:
     """Return the missing roles and grants. Refuse a role that differs in more than its password."""
     existing = await read_roles_by_name(server, [role.name for role in required])
-    disabled = await list_disabled_roles(server, list(existing))
+    disabled = await list_replaceable_roles(server, required)
     for role in required:
-        if role.name in disabled and not role.server_rights:  # An import replaces these fields.
+        # An import replaces these fields.
+        if role.name in disabled and role.name in existing and not role.server_rights:
             fields = {"attributes": role.attributes, "settings": role.settings}
             existing[role.name] = replace(existing[role.name], **fields)
         refuse_conflict(role.find_conflict(existing.get(role.name)))
