@@ -15,7 +15,11 @@ The first guess, a limit of 1 s on the request's age, was wrong. [clients-8](cli
 too, and commits. A request now waits for the console, and for a renewal as long as its primary has a route. Each attempt needs a
 renewal of its own, so the quorum is as recent as before.
 
-**Cost and remainder.** A waiting request keeps a descriptor, and is dropped if the supervisor restarts. Once PgBouncer has closed a
+**Follow-up.** A restart of the supervisor dropped a waiting request. The watchdog now writes each request for a TCP server to a file before its
+client gets an answer, and the next supervisor forwards those that are left. See tests/postgres/test_cancellation_faults.py.
+
+**Cost and remainder.** A waiting request keeps a descriptor and a file, whose creation PgBouncer waits for. The file is not synced, so a power loss
+can drop the request. So can a restart, if the server is on a Unix socket. Once PgBouncer has closed a
 backend's connection, nothing shows which statement was its last. A late request can end that one, whose client is gone.
 
 **Tests.** In tests/postgres/test_cancellation.py: `test_statement_ends_if_its_client_disconnects_just_before_the_hold`, the two

@@ -34,8 +34,12 @@ A statement is now not held again until TCP has had time to retransmit.
 hold their connection. On those versions, each request logs a warning, and one whose client is still sending, as in a
 `COPY`, is dropped.
 
-**Remainder.** A connection over a Unix socket can be neither identified nor held, so such a server keeps the old answer
-and the exit. So does a PgBouncer without the interception. Before 1.21, PgBouncer also exits if the request's client or
+**Follow-up.** A connection over a Unix socket can be neither identified nor held. For such a server without standbys, the watchdog now
+delivers the request itself while PgBouncer is stopped in the call, and then fails the `send`. That stops the shard until the server answers,
+or for 1 s. The first attempt used `send`, which the watchdog's own filter stopped forever. See tests/postgres/test_cancellation_faults.py.
+
+**Remainder.** A server on a Unix socket keeps the old answer and the exit if it has standbys, and for 30 s after such a timeout.
+So does a PgBouncer without the interception. Before 1.21, PgBouncer also exits if the request's client or
 the backend sends data while PgBouncer is still connecting to forward the request.
 
 **Tests.** `tests/postgres/test_cancellation.py`: `test_pgbouncer_survives_abandoned_cancel_requests`, and the tests of

@@ -7,11 +7,12 @@
 After `RESUME` it disconnects clients until a login succeeds. The request is not delivered either, so its statement keeps running.
 PgBouncer 1.18 alone showed both effects in 3 of 3 runs, and no disconnection in 3 runs without a request.
 
-**Open.**
+**Fix.** A cancel request bypasses `max_db_connections`, which keeps logins out of a pause, but only up to twice `pool_size`. A cutover now
+sets that to 0. The request then waits without a connection, and PgBouncer forwards it when the cutover gives up and resumes.
 
-- `server_login_retry = 0` failed in 3 of 3 runs. So did `RECONNECT` before `RESUME`.
-- By PgBouncer's source, a cancel request bypasses `max_db_connections`, which keeps logins out of a pause.
-- Not tried: draining a pool without `PAUSE`, which would change every cutover.
+**Failed.** `server_login_retry = 0` failed in 3 of 3 runs. So did `RECONNECT` before `RESUME`.
 
-**Test.** `test_cancelling_clients_stay_connected_during_moves` in tests/postgres/test_open_outage_bugs.py, an expected failure.
-`test_cancel_request_ends_a_statement_that_a_pause_waits_for` shows the undelivered request, and passes without the pause.
+**Remainder.** The statement runs until the pause ends. Draining a pool without `PAUSE` would change every cutover, and was not tried.
+
+**Test.** `test_cancelling_clients_stay_connected_during_moves` in tests/postgres/test_cancellation_faults.py.
+`test_cancel_request_ends_a_statement_that_a_pause_waits_for` in tests/postgres/test_open_outage_bugs.py shows the remainder.

@@ -8,7 +8,11 @@ tenant had moved while that PgBouncer was down.
 **Fix.** Before it starts PgBouncer, the supervisor asks each stored server for its tenants, and follows the redirects of
 those that have left. Waiting for a sidecar was rejected, because PgBouncer must also start without one.
 
-**Cost and remainder.** A start takes up to 1 s longer, if an agent is silent. A route that is not found by then stays until a
-sidecar replaces it, so the error still appears if the source's agents are down or slow, or the source has been rebuilt.
+**Follow-up.** A source that is down or rebuilt gives no redirect. The supervisor now also asks the orchestrators, whose addresses it stores
+with its routes.
 
-**Test.** tests/postgres/test_missed_moves.py. Its case with a stopped source is an expected failure.
+**Cost and remainder.** A start takes up to 1 s longer, if an agent or every orchestrator is silent, and reads each of its routes from the catalog.
+A route that is not found by then stays until a sidecar replaces it. So the error still appears if neither the source nor an orchestrator answers,
+or the target's agents do not.
+
+**Test.** tests/postgres/test_missed_moves.py. Its case with a stopped source and orchestrator is an expected failure.

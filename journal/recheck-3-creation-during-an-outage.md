@@ -14,8 +14,11 @@ orchestrator gives every server the most common one, or else the oldest. That ch
 **Follow-up.** A model's review found that each host stores its own password, so hashes of different ones were unified. An agent now
 accepts only a hash of the password that it stores. See tests/postgres/access/test_password_rotation.py.
 
-**Remainder.** PgBouncer reports a conflict only for a role that clients use, so logins fail for some seconds first. If the stored
-password has changed meanwhile, the conflict needs `role sync`.
+**Second follow-up.** Logins still failed for some seconds first. PgBouncer knows the hash of the server that is down, so the orchestrator now asks
+the sidecars, and the agent uses a hash of theirs that matches the stored password. A silent sidecar delays such a creation by 5 s.
 
-**Test.** `test_second_hash_of_a_stored_password_is_replaced` in tests/postgres/access/test_departed_roles.py.
-`test_creation_while_another_server_is_down_makes_no_second_hash` shows the remainder.
+**Remainder.** If the sidecars are down too, the second hash appears and is unified later. If the stored password has changed meanwhile, the
+conflict needs `role sync`.
+
+**Test.** `test_creation_while_another_server_is_down_makes_no_second_hash` and `test_second_hash_of_a_stored_password_is_replaced` in
+tests/postgres/access/test_departed_roles.py.

@@ -51,15 +51,20 @@ def reaches_moved_tenant(cluster):
     return reaches_tenant
 
 
-@pytest.mark.parametrize("is_source_down", [False, pytest.param(True, marks=NO_REDIRECT)])
-def test_pgbouncer_starts_with_the_current_route(cluster, reaches_moved_tenant, is_source_down):
+@pytest.mark.parametrize(
+    "stopped",
+    ["none", "source", "orchestrator", pytest.param("source and orchestrator", marks=NO_REDIRECT)],
+)
+def test_pgbouncer_starts_with_the_current_route(cluster, reaches_moved_tenant, stopped):
     """orm-2. On a busy machine, one start can exceed `MISSED_MOVES_TIMEOUT_SECONDS`."""
 
     def is_console_answering():
         with contextlib.suppress(psycopg.OperationalError), connect_to_pooler_console(cluster):
             return True
 
-    if is_source_down:
+    if "orchestrator" in stopped:
+        kill_processes(*cluster.get_processes("orchestrator"))
+    if "source" in stopped:
         kill_processes(*list_agents(cluster, "db-0"))
     pooler = cluster.get_process(POOLER)
     for _ in range(5):

@@ -2,35 +2,25 @@
 
 import asyncio
 import contextlib
-import random
-import select
 import subprocess
-import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from psycopg.pq import ConnStatus
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import add_external_server, run_external_server, run_program
 from tests.postgres.poolers import (
-    POOLER,
-    find_pgbouncer_process,
     list_sidecars,
     open_mock_source,
 )
 from tests.postgres.support import (
     connect_to_server,
     connect_to_tenant,
-    connect_to_url,
     create_postgres_cluster,
     fetch_value,
-    get_password,
     get_standby_agent,
 )
-from tests.postgres.test_cancellation import WAIT_QUERY, open_client, pause_wal_senders
 from tests.postgres.test_unknown_handoffs import (
     accepts_connections,
     kill_processes,
@@ -94,80 +84,6 @@ def test_prepared_grant_of_another_database_does_not_prevent_a_deletion(cluster,
             command.kill()
 
 
-@pytest.mark.xfail(reason="ci-3", raises=TimeoutError)
-def test_waiting_cancel_request_outlasts_its_supervisor(create_cluster):
-    cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 2}, app_server_count=0)
-    with open_client(cluster) as (client, wait_for_event):
-        tenant = client.info.dbname
-        client.pgconn.send_query(b"SELECT pg_sleep(600)")
-        wait_for_event("PgSleep")
-        with pause_wal_senders(cluster):
-            client.cancel_safe()
-            cluster.get_process(POOLER).kill()
-    cluster.start()
-    with connect_to_server(cluster, "db-0") as monitor:
-        wait_until(
-            lambda: not fetch_value(monitor, WAIT_QUERY, tenant, "PgSleep"),
-            "the statement is cancelled",
-            RECOVERY_TIMEOUT_SECONDS,
-        )
-
-
-@pytest.mark.xfail(reason="clients-8", raises=(AssertionError, psycopg.OperationalError))
-def test_pgbouncer_survives_abandoned_cancel_requests_for_a_unix_socket(create_cluster):
-    with run_external_server(standby_count=0) as (primary,):
-        directory = primary.data_directory
-        options = f"-p {primary.port} -h 127.0.0.1 -k {directory} --wal_level=logical"
-        run_program(
-            "pg_ctl", "restart", "-D", primary.pgdata, "-o", options, "-l", directory / "log"
-        )
-        cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
-        conninfo = f"host={directory} port={primary.port} user=postgres dbname=postgres"
-        cluster.run_json("server", "add", "db-0", f"--connection-string={conninfo}")
-        cluster.run_json("tenant", "create", "acme")
-        url, password = cluster.get_tenants()["acme"]["connection_url"], get_password(cluster)
-        pgbouncer = find_pgbouncer_process(cluster)
-        for index in range(40):
-            with contextlib.closing(connect_to_url(url, password=password)) as client:
-                client.pgconn.send_query(b"SELECT pg_sleep(0.2)")
-                time.sleep(0.05)
-                request = client.pgconn.cancel_conn()
-                request.start()
-                while request.status not in (ConnStatus.AWAITING_RESPONSE, ConnStatus.BAD):
-                    select.select([], [request.socket], [], 1)
-                    request.poll()
-                time.sleep(0.0001 * index)
-                request.finish()
-                time.sleep(0.3)
-            assert pgbouncer.is_running()
-
-
-@pytest.mark.xfail(reason="limits-2", raises=psycopg.OperationalError)
-def test_cancelling_clients_stay_connected_during_moves(cluster, tenant):
-    is_finished = threading.Event()
-
-    def cancel_statements():
-        with contextlib.closing(connect_to_tenant(cluster, tenant)) as client:
-            while not is_finished.is_set():
-                timer = threading.Timer(random.uniform(0, 0.06), client.cancel_safe)
-                timer.start()
-                try:
-                    with contextlib.suppress(psycopg.errors.QueryCanceled):
-                        client.execute("SELECT pg_sleep(0.04)")
-                finally:
-                    timer.join()
-
-    with ThreadPoolExecutor(6) as executor:
-        clients = [executor.submit(cancel_statements) for _ in range(6)]
-        try:
-            for target in ["db-1", "db-0"] * 8:
-                cluster.run_json("move", tenant, f"--to={target}")
-        finally:
-            is_finished.set()
-    for client in clients:
-        client.result()
-
-
 @pytest.mark.parametrize(
     "is_paused",
     [False, pytest.param(True, marks=pytest.mark.xfail(reason="limits-2", raises=AssertionError))],
@@ -203,3 +119,22 @@ def test_paused_agent_of_a_stream_does_not_delay_a_fast_shutdown(create_cluster)
                 connection.execute("CREATE TABLE unconfirmed_wal ()")
             timeout = f"--timeout={RECOVERY_TIMEOUT_SECONDS}"
             run_program("pg_ctl", "stop", "-D", source.pgdata, "--mode=fast", timeout)
+
+
+@pytest.mark.xfail(reason="connector-4", raises=AssertionError)
+def test_tenant_moves_while_a_pipeline_never_drains(cluster, tenant):
+    def send_statement():
+        pgconn.send_query_params(b"SELECT pg_sleep(0.02)", None)
+        pgconn.pipeline_sync()
+        pgconn.flush()
+
+    with contextlib.closing(connect_to_tenant(cluster, tenant)) as client:
+        pgconn = client.pgconn
+        pgconn.enter_pipeline_mode()
+        send_statement()
+        with cluster.start_command("move", tenant, "--to=db-1") as move:
+            while move.poll() is None:
+                send_statement()
+                for _ in range(3):  # the rows, their end, and the reply to Sync
+                    pgconn.get_result()
+    assert move.returncode == 0

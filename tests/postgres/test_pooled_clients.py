@@ -5,6 +5,7 @@ import itertools
 import re
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -352,6 +353,64 @@ def test_sessions_end_between_transactions_at_each_cutover(cluster, is_preparing
         first.execute("LISTEN jobs")
         second.execute("NOTIFY jobs")
         assert next(first.notifies(timeout=60)).channel == "jobs"
+
+
+def test_session_keeps_its_pipelined_transaction_while_a_cutover_waits(cluster):
+    """PgBouncer takes the reply to the first batch for the end of the second."""
+    tenant, agent_log = create_session_tenant(cluster), cluster.get_primary("db-0").log_file
+    with (
+        contextlib.closing(connect_to_tenant(cluster, tenant)) as client,
+        contextlib.closing(connect_to_server(cluster, "db-0")) as blocker,
+    ):
+        statement = f"""COMMENT ON DATABASE "{tenant}" IS NULL"""
+        with cluster.pause_operation_at(
+            "server.before_freeze", "move", tenant, "--to=db-1"
+        ) as move:
+            blocker.execute(f"BEGIN; {statement}")
+            client.pgconn.enter_pipeline_mode()
+            for query in ("SELECT pg_sleep(0.1)", statement):
+                client.pgconn.send_query_params(query.encode(), None)
+                client.pgconn.pipeline_sync()
+            retry_count = agent_log.read_text().count("export_retrying")
+        wait_until(
+            lambda: agent_log.read_text().count("export_retrying") > retry_count, "it unfreezes"
+        )
+        blocker.execute("ROLLBACK")
+        results = [client.pgconn.get_result() for _ in range(4)]
+        assert results[-1].command_status == b"COMMENT", results[-1].error_message
+        move.assert_ends_in("succeeded")
+
+
+def test_session_that_waits_for_an_idle_sessions_lock_prevents_no_move(cluster):
+    tenant = create_session_tenant(cluster)
+    with (
+        contextlib.closing(connect_to_tenant(cluster, tenant)) as leader,
+        contextlib.closing(connect_to_tenant(cluster, tenant)) as candidate,
+    ):
+        with cluster.pause_operation_at(
+            "server.before_freeze", "move", tenant, "--to=db-1"
+        ) as move:
+            leader.execute("SELECT pg_advisory_lock(1)")
+            candidate.pgconn.send_query(b"SELECT pg_advisory_lock(1)")
+        move.assert_ends_in("succeeded")
+
+
+@pytest.mark.parametrize("case", ["failed COPY", "failed COPY in a session", "former session"])
+def test_idle_client_that_keeps_its_server_connection_prevents_no_move(cluster, case):
+    tenant = create_session_tenant(cluster) if "session" in case else create_tenant(cluster)
+    with contextlib.closing(connect_to_tenant(cluster, tenant)) as client:
+        client.execute("CREATE TABLE item (id int)")
+        if "COPY" in case:
+            with (
+                pytest.raises(psycopg.DataError),
+                client.cursor().copy("COPY item FROM STDIN") as copy,
+            ):
+                for _ in range(5):
+                    copy.write("invalid\n" * 20_000)
+                    time.sleep(0.1)
+        else:
+            cluster.run_json("tenant", "pool-mode", tenant, "transaction")
+        cluster.run_json("move", tenant, "--to=db-1")
 
 
 def test_session_keeps_its_open_transaction_while_a_cutover_waits(cluster):

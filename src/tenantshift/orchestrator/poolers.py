@@ -23,6 +23,7 @@ from tenantshift.protocol.poolers import (
     AnnouncePoolers,
     GetLeaseDatabase,
     GetPoolers,
+    GetPoolerVerifiers,
     LoginMethod,
     PoolMode,
     ProbeLogins,
@@ -153,6 +154,13 @@ async def confirm_pool_mode(core: OrchestratorCore, tenant: str, pool_mode: Pool
     if shards := await _wait_for_shards(core):
         instances = shards[postgres.get_shard_index(tenant, len(shards))]
         await gather_all(map(confirm_instance, instances))
+
+
+async def fetch_pooler_verifiers(core: OrchestratorCore, roles: list[str]) -> list[dict[str, str]]:
+    """Return the hashes of `roles` in each PgBouncer that answers."""
+    request, shards = GetPoolerVerifiers(roles), await _wait_for_shards(core)
+    calls = (_call_any_sidecar(core, instance, request) for shard in shards for instance in shard)
+    return [reply for reply in await gather_all(calls) if reply]
 
 
 async def _call_any_sidecar(

@@ -30,6 +30,7 @@ class AddRoutes(Request[dict[str, StoredRoute]], frozen=True):
     directory: DatabaseDirectory
     lost_routes: dict[str, StoredRoute] = field(default_factory=dict)
     """By tenant, the stored routes that `directory` replaces although it is older."""
+    orchestrator_addresses: list[str] = field(default_factory=list)
 
 
 class RemoveRoutes(Request[None], frozen=True):

@@ -68,6 +68,7 @@ class RouteFollower:
         shard_count: int,
     ) -> None:
         self._orchestrators = OrchestratorClient(environment, orchestrator_addresses)
+        self._orchestrator_addresses = list(orchestrator_addresses)
         self._network = environment.network
         self._supervisor = supervisor
         self._shard_index = shard_index
@@ -272,9 +273,12 @@ class RouteFollower:
         )
         if directory := await self._fetch_directory(agent, version):
             locations = {t: item for t, item in directory.locations.items() if t in self._routes}
-            await self._add_routes(
-                agent, AddRoutes(endpoint, replace(directory, locations=locations))
+            request = AddRoutes(
+                endpoint,
+                replace(directory, locations=locations),
+                orchestrator_addresses=self._orchestrator_addresses,
             )
+            await self._add_routes(agent, request)
             self._loaded_epochs.update((t, item.epoch) for t, item in locations.items())
             if agent in self._sent_versions:  # Otherwise it must be sent again.
                 self._sent_versions[agent] = directory.version

@@ -22,6 +22,7 @@ from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.poolers import (
     AnnouncePoolers,
+    GetPoolerVerifiers,
     LoginMethod,
     PauseTenant,
     ProbeLogins,
@@ -73,6 +74,7 @@ class Sidecar:
         self.dispatcher.register(ProbeLogins, self._probe_logins)
         self.dispatcher.register(WaitForRoutes, self._routes.wait_for_routes)
         self.dispatcher.register(WaitForPoolMode, self._wait_for_pool_mode)
+        self.dispatcher.register(GetPoolerVerifiers, self._supervisor.call)
         self.dispatcher.register(PauseTenant, self._pause_tenant)
         self.dispatcher.register(RemoveRoute, self._remove_route)
 

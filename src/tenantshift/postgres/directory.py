@@ -16,6 +16,7 @@ from tenantshift.protocol.names import validate_name
 from tenantshift.protocol.poolers import (
     POOL_MODE_SETTING,
     GetLeaseDatabase,
+    ListBusyBackends,
     ListIdleBackends,
     SetPoolMode,
 )
@@ -136,9 +137,16 @@ class Directory:
         return self._server.maintenance_database if self.confirmer.timeline else None
 
     async def list_idle_backends(self, request: ListIdleBackends) -> list[int]:
-        query = "SELECT pid FROM pg_stat_activity WHERE pid = ANY(%s::int[]) AND state = 'idle'"
+        return await self._select_backends(request.pids, "state = 'idle'")
+
+    async def list_busy_backends(self, request: ListBusyBackends) -> list[int]:
+        condition = "state NOT IN ('idle', 'disabled') AND wait_event IS DISTINCT FROM 'advisory'"
+        return await self._select_backends(request.pids, condition)
+
+    async def _select_backends(self, pids: list[int], condition: str) -> list[int]:
+        query = f"SELECT pid FROM pg_stat_activity WHERE pid = ANY(%s::int[]) AND {condition}"
         async with self._query_slots:
-            return await self._server.fetch_column(query, request.pids)
+            return await self._server.fetch_column(query, pids)
 
     async def get_release_name(self, request: postgres.GetReleaseName) -> str:
         return await self._driver.lifecycle.get_release_name(request.copy)

@@ -131,6 +131,7 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     ConfirmCancellation: lambda primary: primary.cancellations.confirm_cancellation,
     poolers.GetLeaseDatabase: lambda primary: primary.directory.get_lease_database,
     poolers.ListIdleBackends: lambda primary: primary.directory.list_idle_backends,
+    poolers.ListBusyBackends: lambda primary: primary.directory.list_busy_backends,
     poolers.SetPoolMode: lambda primary: primary.directory.set_pool_mode,
     poolers.GetVerifierHistory: lambda primary: primary.directory.shards.get_verifier_history,
     poolers.ReplaceVerifier: lambda primary: primary.directory.shards.replace_verifier,

@@ -87,6 +87,12 @@ class WaitForPoolMode(Request[bool], frozen=True):
     timeout_seconds: float
 
 
+class GetPoolerVerifiers(Request[dict[str, str]], frozen=True):
+    """Orchestrator to sidecar: the hash that PgBouncer has for each of `roles`, if any."""
+
+    roles: list[str]
+
+
 class PauseTenant(Request[bool], frozen=True):
     """Source to sidecar: queue the tenant's transactions in PgBouncer until the cutover ends.
 
@@ -125,6 +131,15 @@ class GetLeaseDatabase(ServerRequest[str | None], frozen=True):
 
 class ListIdleBackends(ServerRequest[list[int]], frozen=True):
     """The reply has those of `pids` that are between two transactions."""
+
+    pids: list[int]
+
+
+class ListBusyBackends(ServerRequest[list[int]], frozen=True):
+    """The reply has those of `pids` that are in a transaction, and wait for no advisory lock.
+
+    An idle session can hold such a lock until it is disconnected.
+    """
 
     pids: list[int]
 

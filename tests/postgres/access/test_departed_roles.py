@@ -16,6 +16,7 @@ from tests.postgres.access.tenants import (
     store_password,
     wait_for_disabled_owner,
 )
+from tests.postgres.poolers import list_sidecars
 from tests.postgres.support import connect_to_tenant, create_postgres_cluster
 
 REMOVAL_STATEMENT = "ALTER ROLE {0} RENAME TO {0}_old"  # A schema template prevents DROP ROLE.
@@ -169,7 +170,7 @@ def test_stored_password_is_not_used_while_the_tenants_server_is_down(create_clu
     assert can_log_in(tenant, SOURCE, "{0}", "second", f"{tenant.name}_new")
 
 
-def create_tenant_during_outage(create_cluster):
+def create_tenant_during_outage(create_cluster, has_sidecars=True):
     """Return the tenant on TARGET, whose agents are down, and its owner's hash there."""
     cluster = create_postgres_cluster(
         create_cluster, app_server_count=0, orchestrator_count=1, pgbouncer={"shard_count": 1}
@@ -179,19 +180,21 @@ def create_tenant_during_outage(create_cluster):
     expected = tenant.execute(TARGET, VERIFIER_QUERY)
     for index in range(2):
         cluster.get_process(f"{TARGET}-{index}").kill()
+    for sidecar in [] if has_sidecars else list_sidecars(cluster):
+        sidecar.kill()
 
     add_tenant(tenant, "create").check_returncode()
     return tenant, expected
 
 
-@pytest.mark.xfail(reason="recheck-3", strict=True, raises=AssertionError)
 def test_creation_while_another_server_is_down_makes_no_second_hash(create_cluster):
     tenant, expected = create_tenant_during_outage(create_cluster)
     assert tenant.execute(SOURCE, VERIFIER_QUERY) == expected
 
 
 def test_second_hash_of_a_stored_password_is_replaced(create_cluster):
-    tenant, expected = create_tenant_during_outage(create_cluster)
+    tenant, expected = create_tenant_during_outage(create_cluster, has_sidecars=False)
+    assert tenant.execute(SOURCE, VERIFIER_QUERY) != expected
     tenant.cluster.start()
 
     def can_both_log_in():  # One can fail after its connection, while the hashes differ.

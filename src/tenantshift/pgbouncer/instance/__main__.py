@@ -76,7 +76,9 @@ class PoolerSupervisor:
             self._tls_files,
         )
         self._service.dispatcher.register(GetServerTlsParameters, self._get_tls_parameters)
-        self._cancels = CancelForwarder(network, self._console, self._pooler, self._leases)
+        self._cancels = CancelForwarder(
+            directory, network, self._console, self._pooler, self._leases
+        )
         self._fingerprint = self._compute_fingerprint()
         self._watchdog: WatchdogProcess | None = None
         self._is_ready = asyncio.Event()
@@ -115,6 +117,7 @@ class PoolerSupervisor:
                 tasks.create_task(self._run_pgbouncer(previous))
                 tasks.create_task(self._pooler.extend_deadline())
                 await self._is_ready.wait()
+                self._cancels.resume_requests()
                 tasks.create_task(self._pooler.enforce_leases())
                 tasks.create_task(self._tls_files.monitor_files())
                 tasks.create_task(self._service.store_table_periodically(self._directory))

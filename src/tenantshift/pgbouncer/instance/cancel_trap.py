@@ -15,6 +15,7 @@ import select
 import socket
 import struct
 import threading
+import time
 from typing import Any, NamedTuple
 
 from tenantshift.pgbouncer.instance.descriptors import (
@@ -27,6 +28,12 @@ from tenantshift.pgbouncer.instance.server_connections import SendPosition, Serv
 
 MAX_PENDING_SECONDS = 1.0
 """How long a request's client waits for a supervisor that does not answer."""
+DIRECT_SOCKETS_FILE_NAME = "unreplicated-sockets.txt"
+"""In the watchdog's working directory: the Unix socket of each server without standbys."""
+REQUEST_FILE_PREFIX = "cancel-request-"
+"""Such a file has a request to a TCP server, until a supervisor has delivered or dropped it."""
+STALLED_SERVER_SECONDS = 30.0
+"""After a timeout, PgBouncer is not stopped for that server's replies for this long."""
 
 _CANCEL_LENGTH = 16
 _CANCEL_PREFIX = struct.pack("!ii", _CANCEL_LENGTH, 80877102)
@@ -74,6 +81,10 @@ class TrappedCancel(NamedTuple):
     def backend_pid(self) -> int:
         return int.from_bytes(self.packet.removeprefix(_CANCEL_PREFIX)[:4])
 
+    @property
+    def file_name(self) -> str:
+        return f"{REQUEST_FILE_PREFIX}{os.fstat(self.connection.fileno()).st_ino}"
+
     def encode_message(self) -> bytes:
         """`connection` is attached to the message."""
         positions = [tuple(position) for position in self.positions]
@@ -118,6 +129,7 @@ class CancelTrap:
         self._channel = channel
         self._fails_sends = fails_sends
         self._connections = ServerConnections()
+        self._stalled_until: dict[str, float] = {}  # by the path of a server's socket
 
     def relay_requests(self) -> None:
         """Run forever. Send each request to the channel."""
@@ -158,8 +170,27 @@ class CancelTrap:
         positions = self._connections.list_positions(call.pid, peer) if is_tcp else []
         return TrappedCancel(connection, call.pid, packet, peer, positions)
 
+    def _deliver_request(self, call: _TrappedCall, cancel: TrappedCancel) -> None:
+        """PgBouncer is stopped in `call`, so it cannot give the backend another statement."""
+        is_stalled = time.monotonic() < self._stalled_until.get(cancel.peer, 0)
+        with cancel.connection as connection:
+            with contextlib.suppress(OSError):  # The server has closed the connection.
+                os.write(connection.fileno(), cancel.packet)  # The filter would stop a `send`.
+            has_ended = _wait_for_end(connection, 0 if is_stalled else MAX_PENDING_SECONDS)
+        if has_ended:
+            self._send_response(call, error=errno.ECANCELED)
+            return
+        if not is_stalled:
+            self._stalled_until[cancel.peer] = time.monotonic() + STALLED_SERVER_SECONDS
+        self._send_response(call, result=_CANCEL_LENGTH)  # PgBouncer then reserves the backend.
+
     def _relay_request(self, call: _TrappedCall, cancel: TrappedCancel) -> None:
         connection = cancel.connection
+        if connection.family != socket.AF_UNIX:
+            _store_request(cancel)
+        elif self._fails_sends and _is_unreplicated(cancel.peer):
+            self._deliver_request(call, cancel)
+            return
         if self._fails_sends and connection.family != socket.AF_UNIX:
             self._send_response(call, error=errno.ECANCELED)
             end_connection(connection)
@@ -171,10 +202,27 @@ class CancelTrap:
         threading.Thread(target=_expire_request, args=[connection], daemon=True).start()
 
 
+def _is_unreplicated(socket_path: str | bytes) -> bool:
+    with contextlib.suppress(OSError, ValueError), open(DIRECT_SOCKETS_FILE_NAME) as file:
+        paths = map(os.path.realpath, file.read().splitlines())
+        return isinstance(socket_path, str) and os.path.realpath(socket_path) in paths
+    return False
+
+
+def _store_request(cancel: TrappedCancel) -> None:
+    flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+    with contextlib.suppress(OSError), open(os.open(cancel.file_name, flags, 0o600), "wb") as file:
+        file.write(cancel.encode_message())
+
+
+def _wait_for_end(connection: socket.socket, timeout_seconds: float) -> bool:
+    poller = select.poll()
+    poller.register(connection, select.POLLIN)
+    return bool(poller.poll(timeout_seconds * 1000))
+
+
 def _expire_request(connection: socket.socket) -> None:
     """Wait until the supervisor ends `connection`, or else end it after `MAX_PENDING_SECONDS`."""
     with connection:
-        poller = select.poll()
-        poller.register(connection, select.POLLIN)
-        poller.poll(MAX_PENDING_SECONDS * 1000)
+        _wait_for_end(connection, MAX_PENDING_SECONDS)
         end_connection(connection)

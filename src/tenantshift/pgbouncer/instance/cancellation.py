@@ -11,12 +11,13 @@ import contextlib
 import ipaddress
 import socket
 from collections.abc import Iterator
+from pathlib import Path
 
 import structlog
 
 from tenantshift.concurrency.tasks import cancel_tasks, gather_all, get_first_result
 from tenantshift.pgbouncer.instance.batches import Rows
-from tenantshift.pgbouncer.instance.cancel_trap import TrappedCancel
+from tenantshift.pgbouncer.instance.cancel_trap import REQUEST_FILE_PREFIX, TrappedCancel
 from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.descriptors import end_connection
 from tenantshift.pgbouncer.instance.leases import PrimaryKey, PrimaryLeases
@@ -51,6 +52,11 @@ async def _deliver_packet(cancel: TrappedCancel) -> None:
             await loop.sock_recv(connection, 1)
 
 
+def _remove_request_file(path: Path) -> None:
+    with contextlib.suppress(OSError):
+        path.unlink()
+
+
 def _may_have_address(location: DatabaseLocation, host: str, port: int) -> bool:
     try:
         return (ipaddress.ip_address(location.host), location.port) == (
@@ -63,8 +69,15 @@ def _may_have_address(location: DatabaseLocation, host: str, port: int) -> bool:
 
 class CancelForwarder:
     def __init__(
-        self, network: Network, console: Console, pooler: Pooler, leases: PrimaryLeases
+        self,
+        directory: Path,
+        network: Network,
+        console: Console,
+        pooler: Pooler,
+        leases: PrimaryLeases,
     ) -> None:
+        self._directory = directory
+        self._inherited_paths = list(directory.glob(f"{REQUEST_FILE_PREFIX}*"))
         self._network = network
         self._console = console
         self._pooler = pooler
@@ -78,7 +91,21 @@ class CancelForwarder:
         self._listing: tuple[int, Rows] = 0, []  # the latest complete one, with its count
 
     def start_forwarding(self, cancel: TrappedCancel) -> None:
-        task = asyncio.create_task(self._forward_cancel(cancel))
+        self._start_task(cancel, self._directory / cancel.file_name)
+
+    def resume_requests(self) -> None:
+        """Forward those that the previous supervisor has left. Their clients wait no longer."""
+        for path in self._inherited_paths:
+            try:
+                with socket.socket() as placeholder:
+                    cancel = TrappedCancel.decode_message(path.read_bytes(), placeholder)
+                family = socket.AF_INET6 if ":" in cancel.peer[0] else socket.AF_INET
+                self._start_task(cancel._replace(connection=socket.socket(family)), path)
+            except (OSError, EOFError, ValueError, TypeError, LookupError):  # It is never synced.
+                _remove_request_file(path)
+
+    def _start_task(self, cancel: TrappedCancel, path: Path) -> None:
+        task = asyncio.create_task(self._forward_cancel(cancel, path))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
@@ -91,7 +118,7 @@ class CancelForwarder:
     async def abort_requests(self) -> None:
         await cancel_tasks(*self._tasks)
 
-    async def _forward_cancel(self, cancel: TrappedCancel) -> None:
+    async def _forward_cancel(self, cancel: TrappedCancel, path: Path) -> None:
         with cancel.connection as connection:
             try:
                 if connection.family == socket.AF_UNIX:
@@ -100,8 +127,11 @@ class CancelForwarder:
                     await self._forward_over_tcp(cancel)
             except (TenantshiftError, OSError) as error:
                 logger.warning("cancel_not_confirmed", pid=cancel.backend_pid, error=repr(error))
+                if self._is_stopping:
+                    return
             finally:
                 end_connection(connection)
+        _remove_request_file(path)
 
     def _has_standbys(self, tenant: str) -> bool:
         location = self._pooler.loaded.locations.get(tenant)

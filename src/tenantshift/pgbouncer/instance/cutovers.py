@@ -9,7 +9,7 @@ import structlog
 from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.pooler import CutoverPause, Pooler
 from tenantshift.pgbouncer.instance.route_table import RouteTable
-from tenantshift.pgbouncer.instance.sessions import SessionCloser
+from tenantshift.pgbouncer.instance.sessions import POLL_INTERVAL_SECONDS, SessionCloser
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.network import Network
@@ -20,7 +20,6 @@ from tenantshift.protocol.types import CopyId, Redirect, ServerEndpoint
 from tenantshift.router.postgres_pool import locate_database
 from tenantshift.router.route_cache import Destination
 
-POLL_INTERVAL_SECONDS = 0.001
 LOCATE_RETRY_SECONDS = 0.05
 MAX_PAUSE_SECONDS = 30.0
 """After this, queued clients get the server's error rather than no answer."""
@@ -99,7 +98,7 @@ class CutoverFollower:
             if self._pooler.table.pool_modes.get(tenant, self._default_pool_mode) == "session":
                 is_idle.set_result(await self._sessions.end_sessions(request, deadline))
             else:
-                is_idle.set_result(await self._wait_for_connections(tenant, "active", deadline))
+                is_idle.set_result(await self._sessions.wait_for_transactions(request, deadline))
         except Exception as error:  # The pause must end whatever has failed.
             if not is_idle.done():
                 is_idle.set_exception(error)
@@ -119,19 +118,17 @@ class CutoverFollower:
         if any(row["database"] == tenant for row in rows):
             # Existing connections stay, and 0 means no limit.
             self._pooler.pauses[tenant].options["max_db_connections"] = "1"
+            # A cancel request ignores that limit, up to twice the pool's size. It now waits.
+            self._pooler.pauses[tenant].options["pool_size"] = "0"
             await self._pooler.apply_changes()
-            await self._wait_for_connections(tenant, "new", deadline)
+            await self._wait_for_server_logins(tenant, deadline)
 
-    async def _wait_for_connections(self, tenant: str, state: str, deadline: float) -> bool:
-        """Return whether no server connection of the tenant was left in `state`."""
-        while any(
-            (row["database"], row["state"]) == (tenant, state)
+    async def _wait_for_server_logins(self, tenant: str, deadline: float) -> None:
+        while self._get_time() <= deadline and any(
+            (row["database"], row["state"]) == (tenant, "new")
             for row in await self._console.run_command("SHOW SERVERS")
         ):
-            if self._get_time() > deadline:
-                return False
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-        return True
 
     async def _follow_cutover(self, request: PauseTenant) -> None:
         """Return once the tenant is no longer frozen, and the table has its location."""

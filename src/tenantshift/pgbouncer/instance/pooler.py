@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.pgbouncer.instance import files
 from tenantshift.pgbouncer.instance.authentication import Authentication, build_authentication
+from tenantshift.pgbouncer.instance.cancel_trap import DIRECT_SOCKETS_FILE_NAME
 from tenantshift.pgbouncer.instance.child import WatchdogProcess
 from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.disconnection import ClientDisconnector
@@ -216,6 +217,7 @@ class Pooler:
             files.USERS_FILE_NAME: self.authentication.users,
             files.HBA_FILE_NAME: self.authentication.rules,
             files.DATABASES_FILE_NAME: files.format_databases(entries),
+            DIRECT_SOCKETS_FILE_NAME: _format_unreplicated_sockets(state.locations.values()),
         }
         await self._update_deadline()  # before any RELOAD can read the new routes
         for name, text in contents.items():
@@ -332,6 +334,13 @@ class Pooler:
                     continue
                 del connected[key]
             await self._update_deadline()
+
+
+def _format_unreplicated_sockets(locations: Collection[DatabaseLocation]) -> str:
+    local = {(item.host, item.port, item.timeline) for item in locations if item.host[:1] == "/"}
+    replicated = {(host, port) for host, port, timeline in local if timeline}
+    addresses = {(host, port) for host, port, _ in local} - replicated
+    return "".join(f"{host}/.s.PGSQL.{port}\n" for host, port in sorted(addresses))
 
 
 def _is_address_reused(old: DatabaseLocation, new: DatabaseLocation) -> bool:

@@ -34,6 +34,7 @@ class RouteTable(Struct):
     verifiers: dict[str, str] = {}  # by role; empty for one that may no longer log in
     conflicts: dict[str, list[str]] = {}  # by role: the servers whose hash is not in `verifiers`
     earlier_verifiers: dict[str, str] = {}  # by role in `conflicts`: its hash before the conflict
+    orchestrator_addresses: list[str] = []  # for `follow_missed_moves`
     format_version: int = FORMAT_VERSION
 
     def add_location(self, tenant: str, new: DatabaseLocation, endpoint: ServerEndpoint) -> bool:

@@ -17,7 +17,7 @@ from tenantshift.pgbouncer.instance.leases import PrimaryKey, PrimaryLeases
 from tenantshift.pgbouncer.instance.pooler import Pooler
 from tenantshift.pgbouncer.instance.tls_files import TlsFileMonitor
 from tenantshift.protocol.network import Dispatcher, Network
-from tenantshift.protocol.poolers import PauseTenant, WaitForPoolMode
+from tenantshift.protocol.poolers import GetPoolerVerifiers, PauseTenant, WaitForPoolMode
 from tenantshift.protocol.postgres import DatabaseLocation
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.routing import RouteSet
@@ -59,6 +59,7 @@ class PoolerService:
         self.dispatcher.register(messages.RemoveRoutes, self._remove_routes)
         self.dispatcher.register(messages.GetStoredRoutes, self._get_stored_routes)
         self.dispatcher.register(messages.GetPoolerReport, self._build_report)
+        self.dispatcher.register(GetPoolerVerifiers, self._get_verifiers)
         self.dispatcher.register(PauseTenant, cutovers.pause_tenant)
         self.dispatcher.register(WaitForPoolMode, pooler.wait_for_pool_mode)
 
@@ -85,6 +86,7 @@ class PoolerService:
     async def _add_routes(self, request: messages.AddRoutes) -> dict[str, messages.StoredRoute]:
         if location := next(iter(request.directory.locations.values()), None):
             await self._acquire_lease(location, request.endpoint)
+        self._table.orchestrator_addresses = request.orchestrator_addresses
         self._table.remove_lost_routes(request.endpoint.name, request.lost_routes)
         self._table.add_directory(request.endpoint, request.directory)
         await self._pooler.apply_changes()
@@ -96,6 +98,10 @@ class PoolerService:
 
     async def _get_stored_routes(self, request: messages.GetStoredRoutes) -> RouteSet:
         return self._table.list_routes()
+
+    async def _get_verifiers(self, request: GetPoolerVerifiers) -> dict[str, str]:
+        verifiers = self._table.verifiers
+        return {role: verifiers[role] for role in request.roles if verifiers.get(role)}
 
     async def _build_report(self, request: messages.GetPoolerReport) -> messages.PoolerReport:
         await self._console.run_command("SHOW VERSION")

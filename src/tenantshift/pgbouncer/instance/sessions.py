@@ -1,4 +1,4 @@
-"""Disconnects the clients of session pooling, each between two of its transactions.
+"""Waits for a paused tenant's transactions, and ends each of its sessions between two of them.
 
 `server_fast_close` ends a session only if it is idle at one of three maintenance passes a second.
 So a busy client is stopped when an agent finds it idle. A wrong guess only causes a delay.
@@ -7,14 +7,16 @@ So a busy client is stopped when an agent finds it idle. A wrong guess only caus
 import asyncio
 import contextlib
 import socket
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
+from tenantshift.pgbouncer.instance.batches import Rows
 from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.sockets import SocketAddresses, find_sockets, set_readability
-from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.poolers import ListIdleBackends, PauseTenant
+from tenantshift.protocol.errors import TenantshiftError, UnsupportedVersionError
+from tenantshift.protocol.poolers import ListBusyBackends, ListIdleBackends, PauseTenant
 from tenantshift.protocol.server_client import ServerClient
 
+POLL_INTERVAL_SECONDS = 0.001
 STEP_INTERVAL_SECONDS = 0.003
 AGENT_TIMEOUT_SECONDS = 0.25
 
@@ -23,15 +25,28 @@ class SessionCloser:
     def __init__(self, client: ServerClient, console: Console) -> None:
         self._client = client
         self._console = console
+        self._idle_connections: set[tuple[str, str, str]] = set()  # as from `_identify_activity`
+
+    async def wait_for_transactions(self, request: PauseTenant, deadline: float) -> bool:
+        """Return whether all transactions of the paused tenant ended before `deadline`."""
+        while await self._list_backends(request.copy.tenant):
+            if asyncio.get_running_loop().time() > deadline:
+                await self._record_idle_connections(request)
+                return False
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        return True
 
     async def end_sessions(self, request: PauseTenant, deadline: float) -> bool:
         """Return whether all sessions of the paused tenant ended before `deadline`."""
         tenant = request.copy.tenant
-        await self._console.run_command(f'RECONNECT "{tenant}"')
         clients = await self._find_clients(tenant)
         try:
+            if not await self._stop_all_clients(request, clients, deadline):
+                return False
+            await self._console.run_command(f'RECONNECT "{tenant}"')
             while backends := await self._list_backends(tenant):
                 if asyncio.get_running_loop().time() > deadline:
+                    await self._record_idle_connections(request)
                     return False
                 for pid in clients.keys() - backends.values():
                     _release_client(clients.pop(pid))
@@ -42,13 +57,41 @@ class SessionCloser:
             for client in clients.values():
                 _release_client(client)
 
+    async def _list_active_rows(self, tenant: str) -> Rows:
+        rows = await self._console.run_command("SHOW SERVERS")
+        if self._idle_connections:
+            self._idle_connections &= set(map(_identify_activity, rows))
+        return [
+            row
+            for row in rows
+            if (row["database"], row["state"]) == (tenant, "active")
+            and _identify_activity(row) not in self._idle_connections
+        ]
+
     async def _list_backends(self, tenant: str) -> dict[str, int]:
         """Return the process ID of each session's backend, by its client's `ptr`."""
-        return {
-            row["link"]: int(row["remote_pid"])
-            for row in await self._console.run_command("SHOW SERVERS")
-            if (row["database"], row["state"]) == (tenant, "active")
-        }
+        return {row["link"]: int(row["remote_pid"]) for row in await self._list_active_rows(tenant)}
+
+    async def _query_backends(
+        self,
+        request: PauseTenant,
+        query_type: type[ListIdleBackends | ListBusyBackends],
+        pids: Iterable[int],
+    ) -> list[int]:
+        source = request.source
+        query = query_type(list(pids), server=source.name, incarnation=source.incarnation)
+        return await self._client.call(source, query, AGENT_TIMEOUT_SECONDS)
+
+    async def _record_idle_connections(self, request: PauseTenant) -> None:
+        """PgBouncer leaves a connection with an idle client, as after a failed `COPY FROM STDIN`.
+
+        The next attempt leaves it to the source's fence, which ends it outside a transaction.
+        """
+        rows = await self._list_active_rows(request.copy.tenant)
+        activities = {int(row["remote_pid"]): _identify_activity(row) for row in rows}
+        with contextlib.suppress(TenantshiftError):
+            idle_pids = await self._query_backends(request, ListIdleBackends, activities)
+            self._idle_connections.update(activities[pid] for pid in idle_pids)
 
     async def _find_clients(self, tenant: str) -> dict[int, socket.socket]:
         """Return the sockets that can be found, by the process ID of their backend."""
@@ -62,18 +105,48 @@ class SessionCloser:
         sockets = await asyncio.to_thread(find_sockets, self._console.pgbouncer_pid, pids)
         return {pids[addresses]: client for addresses, client in sockets.items()}
 
+    async def _stop_all_clients(
+        self, request: PauseTenant, clients: Mapping[int, socket.socket], deadline: float
+    ) -> bool:
+        """Return whether no backend was left in a transaction before `deadline`.
+
+        After the reply to one pipelined batch, RECONNECT would end a session during the next. Two
+        samples must agree, because a backend is briefly idle between its batches.
+        """
+        idle_sample_count = 0
+        while clients and idle_sample_count < 2:
+            if asyncio.get_running_loop().time() > deadline:
+                return False
+            for client in clients.values():
+                set_readability(client, False)
+            try:
+                busy_pids = await self._query_backends(request, ListBusyBackends, clients)
+            except UnsupportedVersionError:  # The agent has not been upgraded yet.
+                break
+            except TenantshiftError:
+                busy_pids = list(clients)
+            for pid in busy_pids:
+                set_readability(clients[pid], True)
+            idle_sample_count = 0 if busy_pids else idle_sample_count + 1
+            await asyncio.sleep(STEP_INTERVAL_SECONDS)
+        return True
+
     async def _stop_idle_clients(
         self, request: PauseTenant, clients: Mapping[int, socket.socket]
     ) -> None:
         """Stop all clients, and let those continue whose backend is then in a transaction."""
-        source, idle_pids = request.source, []
+        idle_pids = []
         for client in clients.values():
             set_readability(client, False)
-        query = ListIdleBackends(list(clients), server=source.name, incarnation=source.incarnation)
         with contextlib.suppress(TenantshiftError):
-            idle_pids = await self._client.call(source, query, AGENT_TIMEOUT_SECONDS)
+            idle_pids = await self._query_backends(request, ListIdleBackends, clients)
         for pid in clients.keys() - idle_pids:
             set_readability(clients[pid], True)
+
+
+def _identify_activity(row: Mapping[str, str]) -> tuple[str, str, str]:
+    """`row` is from SHOW SERVERS. Its `request_time` is that of the backend's latest message."""
+    return row["link"], row["remote_pid"], row["request_time"]
 
 
 def _release_client(client: socket.socket) -> None:

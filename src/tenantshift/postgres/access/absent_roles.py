@@ -155,11 +155,14 @@ class AbsentRoles:
         unreachable_servers = offer.unreachable_servers if offer and not is_missing else []
         if unreachable_servers or (password := self._get_passwords().get(name)) is None:
             raise RefusedError(_describe_absence(name, is_missing, unreachable_servers))
-        verifier = await self._choose_verifier(name, password, reports)
+        known = sorted({r.role.verifier for r in reports if r.role.verifier})
+        if offer:
+            known += sorted({item[name] for item in offer.pooler_verifiers if name in item})
+        verifier = await self._choose_verifier(name, password, known)
         return DatabaseRole(name, "LOGIN", verifier, [], [])
 
-    async def _choose_verifier(self, name: str, password: str, reports: list[RoleReport]) -> str:
-        for verifier in sorted({r.role.verifier for r in reports if r.role.verifier}):
+    async def _choose_verifier(self, name: str, password: str, known_verifiers: list[str]) -> str:
+        for verifier in known_verifiers:
             if await asyncio.to_thread(is_hash_of_password, verifier, name, password):
                 return verifier
         if salt_key := self._get_passwords().get(POOLER_ADMIN_ROLE):
