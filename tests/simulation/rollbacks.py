@@ -23,17 +23,21 @@ from tenantshift.orchestrator.recovery.unexpected_copies import (
     delete_unexpected_copy,
     revive_unexpected_copy,
 )
-from tenantshift.protocol.data import RowOperation, RowRequest
+from tenantshift.protocol.commands import ServerRequest
+from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
 from tenantshift.protocol.errors import RowNotFoundError, TenantshiftError
 from tenantshift.protocol.types import CopyId, CopyRole
 from tests.simulation import scenario
 from tests.simulation.checker import Checker
+from tests.simulation.cutover import SOURCE, TENANT, InterruptedMove, list_members
 from tests.simulation.faults import FaultInjector
 from tests.simulation.fleet import TENANT_NAMES, Fleet
 from tests.simulation.tenant_lifecycle import RECREATED_TENANT, TenantLifecycle
 
 WRITE_RATE = 40
 STALE_READ_COUNT = 50
+STALE_REQUEST_COUNT = 1000
+STALE_REQUEST_INTERVAL_SECONDS = 0.005
 
 logger = structlog.get_logger()
 
@@ -157,6 +161,61 @@ async def run_rollback_schedule(fleet):
     checker.require(checker.quarantined_servers <= {checker.server}, "an intact disk is blamed")
     if checker.server in checker.fenced_copies.values():
         checker.require(checker.quarantined_servers, f"{checker.server} was never quarantined")
+
+
+async def run_forgotten_handoff_schedule(fleet, operation):
+    """The source's disk loses a handoff that it has reported to no orchestrator.
+
+    No stored log position shows that the disk is old. The repair's requests are lost, as are the
+    source's to the target. So only the verdict can fence the copy, to which a router that has
+    missed the move sends `operation`.
+    """
+    checker, (source,), snapshots = fleet.checker, list_members(fleet, SOURCE), []
+    old_epoch = _read_published_epochs(fleet)[TENANT]
+
+    def hide_handoff():
+        checker.server, checker.snapshot_time = SOURCE, fleet.loop.time()
+        snapshots.append(source.snapshot_disk())
+        for orchestrator in fleet.orchestrators:
+            orchestrator.kill()
+
+    def drop_server_requests(address, request, timeout_seconds):
+        if isinstance(request, ServerRequest):
+            address = "unreachable"
+        return send_request(address, request, timeout_seconds)
+
+    async def check_published():
+        checker.published_epochs = _read_published_epochs(fleet)
+        assert checker.published_epochs[TENANT] > old_epoch
+
+    async def check_quarantined():
+        views = await fleet.call_admin(lambda api: api.servers.list_servers())
+        assert [view.name for view in views if view.state == "quarantined"] == [SOURCE]
+
+    await InterruptedMove(fleet).run_until_step("server.before_handoff_committed", hide_handoff)
+    await asyncio.sleep(1)
+    source.cut_power()
+    source.replace_disk(*snapshots)
+    checker.rollback_time = fleet.loop.time()
+    for orchestrator in fleet.orchestrators:
+        orchestrator.start()
+    await fleet.wait_until_passing(check_published)
+    send_request, fleet.network.call = fleet.network.call, drop_server_requests
+    source.start()
+
+    request = RowRequest(operation, TENANT, "probe", b"a", epoch=old_epoch)
+    violation = "stale read" if operation is RowOperation.GET else "two writers"
+    for _ in range(STALE_REQUEST_COUNT):
+        await asyncio.sleep(STALE_REQUEST_INTERVAL_SECONDS)
+        with contextlib.suppress(TenantshiftError):
+            reply = await fleet.call_rows(lambda _: fleet.network.call(source.name, request, 1))
+            checker.require(not isinstance(reply, RowResult), f"{violation}: {reply}")
+    fleet.network.call = send_request
+    await fleet.wait_until_passing(check_quarantined)
+    checker.require(CopyId(TENANT, old_epoch) in checker.fenced_copies, "the copy is not fenced")
+    await fleet.retry_admin_call(partial(accept_rollback, name=SOURCE))
+    fleet.start_background_task(_act_as_operator(fleet))
+    await scenario.check_convergence(fleet)
 
 
 async def _skip(*_):

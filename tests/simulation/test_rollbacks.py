@@ -1,12 +1,19 @@
 """Fixed seeds of the rollback schedule, which fails without any one of the rules for old disks."""
 
+from functools import partial
+
 import pytest
 
 from tenantshift.catalog import moves
 from tenantshift.orchestrator.recovery import verdict
 from tenantshift.orchestrator.workflows import retired_copy
+from tenantshift.protocol.data import RowOperation
 from tests.simulation.checker import ViolationError
-from tests.simulation.rollbacks import create_rollback_fleet, run_rollback_schedule
+from tests.simulation.rollbacks import (
+    create_rollback_fleet,
+    run_forgotten_handoff_schedule,
+    run_rollback_schedule,
+)
 
 SEEDS = range(20)
 
@@ -46,7 +53,6 @@ def fence_without_quarantine(patch):
     ("mutate", "expected_message"),
     [
         (delete_without_confirmation, "without a confirmed successor"),
-        (serve_without_verdict, "stale read|two writers"),
         (fence_without_quarantine, "never quarantined"),
     ],
 )
@@ -55,3 +61,19 @@ def test_mutation_is_caught(mutate, expected_message, monkeypatch):
     with pytest.raises(ViolationError, match=expected_message):
         for seed in range(300):
             run_seed(seed)
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize(
+    ("operation", "expected_message"),
+    [(RowOperation.GET, "stale read"), (RowOperation.PUT, "two writers")],
+)
+def test_only_the_verdict_fences_a_forgotten_handoff(
+    seed, operation, expected_message, monkeypatch
+):
+    schedule = partial(run_forgotten_handoff_schedule, operation=operation)
+    create_rollback_fleet(seed).run_scenario(schedule)
+
+    serve_without_verdict(monkeypatch.setattr)
+    with pytest.raises(ViolationError, match=expected_message):
+        create_rollback_fleet(seed).run_scenario(schedule)
