@@ -190,9 +190,28 @@ def test_missing_sequence_is_not_a_missing_row(cluster):
     api, row = cluster.get_data_api(), (tenant, "load-0", "key")
     assert api.put_row(*row, b"value").status == 204
     with connect_to_server(cluster, "db-0", tenant) as connection:
+        query = f"SELECT last_value FROM {LSN_SEQUENCE}"
+        earlier_lsn = fetch_value(connection, query)
         connection.execute('DROP SEQUENCE "tenantshift.lsn"')
 
-    assert (api.delete_row(*row).status, api.get_row(*row).status) == (409, 200)
+        assert (api.delete_row(*row).status, api.get_row(*row).status) == (204, 404)
+        assert fetch_value(connection, query) > earlier_lsn
+
+
+@pytest.mark.parametrize("is_deletion", [False, True])
+def test_table_that_was_created_through_sql_accepts_writes(cluster, is_deletion):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    api, row = cluster.get_data_api(), (tenant, "notes", "key")
+    with connect_to_server(cluster, "db-0", tenant, "tenant_owner") as connection:
+        connection.execute(
+            "CREATE TABLE notes (key bytea PRIMARY KEY, value bytea NOT NULL, lsn bigint NOT NULL);"
+            "INSERT INTO notes VALUES ('key', 'sql', 1)"
+        )
+
+    response = api.delete_row(*row) if is_deletion else api.put_row(*row, b"value")
+
+    assert response.status == 204, response.body
+    assert api.put_row(*row, b"", headers={"If-Match": '"1"'}).status == 412
 
 
 def send_during_transaction(cluster, tenant, statement, send_request):

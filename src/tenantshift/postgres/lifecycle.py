@@ -24,7 +24,11 @@ from tenantshift.postgres.ownership import build_ownership_statement
 from tenantshift.postgres.partial_imports import PartialImports
 from tenantshift.postgres.poolers import PoolerClient
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
-from tenantshift.postgres.row_tables import create_row_table, create_seeded_database
+from tenantshift.postgres.row_tables import (
+    create_row_table,
+    create_seeded_database,
+    is_row_table_complete,
+)
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlBusyError
 from tenantshift.postgres.usage import UsageTracker
@@ -140,8 +144,7 @@ class DatabaseLifecycle:
                 raise UnavailableError(f"copy {copy} is still creating other tables")
             name = self._names.get_name(copy)
             with contextlib.closing(await self._server.open_session(name)) as session:
-                relation = f"public.{quote_identifier(table)}"
-                if await session.fetch_value("SELECT to_regclass(%s)", relation):
+                if await is_row_table_complete(session, table):
                     return
                 await session.execute(f"SET lock_timeout = '{TABLE_LOCK_TIMEOUT_SECONDS}s'")
                 self._ledger.check_capacity(self._usage.get_usage() + ROW_TABLE)

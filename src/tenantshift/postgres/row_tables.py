@@ -8,7 +8,7 @@ from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import COPY_CHUNK_BYTES, SqlSession
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.postgres import LSN_SEQUENCE, OWNER_ROLE, count_seed_tables
+from tenantshift.protocol.postgres import LSN_CLOCK, LSN_SEQUENCE, OWNER_ROLE, count_seed_tables
 from tenantshift.protocol.types import InitialCopySpec
 
 _UNSUPPRESSED_TRIGGERS_QUERY = """
@@ -17,6 +17,18 @@ SELECT evtname FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
 WHERE evtenabled IN ('A', 'R') AND starts_with(evtevent, 'ddl_command') AND NOT rolsuper
     AND current_setting('event_triggers', true) IS DISTINCT FROM 'off'
 """
+# The sequence may replace a dropped one, and a session that has written does not advance it again.
+_ADVANCE_NEW_SEQUENCE = f"""
+SELECT setval(oid, {LSN_CLOCK}) FROM pg_class
+WHERE oid = '{LSN_SEQUENCE}'::regclass AND xmin = pg_current_xact_id()::xid
+    AND has_sequence_privilege('{LSN_SEQUENCE}', 'UPDATE')
+"""
+
+
+async def is_row_table_complete(session: SqlSession, table: str) -> bool:
+    """A table that was created through SQL may lack the sequence."""
+    query = "SELECT (to_regclass(%s), to_regclass(%s)) IS NOT NULL"
+    return bool(await session.fetch_value(query, f"public.{quote_identifier(table)}", LSN_SEQUENCE))
 
 
 async def create_row_table(session: SqlSession, table: str) -> None:
@@ -31,6 +43,7 @@ async def create_row_table(session: SqlSession, table: str) -> None:
         "SELECT set_config('role', pg_get_userbyid(datdba), true) FROM pg_database "
         "WHERE datname = current_database()",
         f"CREATE SEQUENCE IF NOT EXISTS {LSN_SEQUENCE}",
+        _ADVANCE_NEW_SEQUENCE,
         f"CREATE TABLE IF NOT EXISTS public.{quote_identifier(table)} ("
         f"key bytea CONSTRAINT {quote_identifier(f'{table}.key')} PRIMARY KEY, "
         "value bytea NOT NULL, lsn bigint NOT NULL)",

@@ -51,6 +51,7 @@ NO_VERIFIER = "none"
 """In `DatabaseDirectory.verifiers`, a login role without a password."""
 LSN_SEQUENCE = 'public."tenantshift.lsn"'
 """Numbers the data API's writes. No table name of that API contains a dot."""
+LSN_CLOCK = "(extract(epoch FROM statement_timestamp()) * 1000000)::int8"
 
 EMPTY_DATABASE = Footprint(305, 8 << 20)
 ROW_TABLE = Footprint(5, 64 << 10)

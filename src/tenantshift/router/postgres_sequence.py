@@ -4,12 +4,11 @@ The sequence goes back with those commits. Such a loss ends every session, so ea
 write moves the sequence to the server's clock, in microseconds. Writes are slower than that clock.
 """
 
-from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY, LSN_SEQUENCE, ROUTER_LOCK_KEY
+from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY, LSN_CLOCK, LSN_SEQUENCE, ROUTER_LOCK_KEY
 
 _LOCK_KEY = ROUTER_LOCK_KEY + 1
-_CLOCK = "(extract(epoch FROM statement_timestamp()) * 1000000)::int8"
 # The margin keeps concurrent calls of `nextval` below the new value.
-_IS_BEHIND = f"coalesce(pg_sequence_last_value('{LSN_SEQUENCE}'), 0) < {_CLOCK} - 1000000"
+_IS_BEHIND = f"coalesce(pg_sequence_last_value('{LSN_SEQUENCE}'), 0) < {LSN_CLOCK} - 1000000"
 # A write itself needs only one of these privileges.
 _MAY_SET = (
     f"has_sequence_privilege('{LSN_SEQUENCE}', 'UPDATE') "
@@ -21,5 +20,6 @@ ADVANCE_SEQUENCE = [
     "SET LOCAL synchronous_commit = off",  # The write's own commit flushes this one.
     f"SELECT pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY})",
     f"SELECT pg_advisory_xact_lock({_LOCK_KEY})",
-    f"SELECT setval('{LSN_SEQUENCE}', {_CLOCK}) WHERE CASE WHEN {_MAY_SET} THEN {_IS_BEHIND} END",
+    f"SELECT setval('{LSN_SEQUENCE}', {LSN_CLOCK}) "
+    f"WHERE CASE WHEN {_MAY_SET} THEN {_IS_BEHIND} END",
 ]

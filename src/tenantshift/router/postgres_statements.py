@@ -79,8 +79,10 @@ async def execute_request(connection: Connection, request: RowRequest, server: s
             return await _access_row(connection, request, server)
         except psycopg.errors.UndefinedTable as error:
             await connection.rollback()
-            if await _has_table(connection, request):
-                problem = describe_error(error)  # about a trigger's table, or the LSN's sequence
+            if await _has_relation(connection, _quote_table(connection, request)):
+                if not await _has_relation(connection, LSN_SEQUENCE):
+                    raise  # The caller has it created.
+                problem = describe_error(error)  # about a trigger's table
                 continue
             await confirm_primary(connection)
             if request.operation is RowOperation.PUT:
@@ -105,9 +107,9 @@ async def _access_row(connection: Connection, request: RowRequest, server: str) 
     return RowResult(server, request.epoch, lsn, row_lsn)
 
 
-async def _has_table(connection: Connection, request: RowRequest) -> bool:
+async def _has_relation(connection: Connection, quoted_name: str) -> bool:
     query = "SELECT pg_catalog.to_regclass(%s) IS NOT NULL"
-    cursor = await connection.execute(query, [_quote_table(connection, request)], prepare=False)
+    cursor = await connection.execute(query, [quoted_name], prepare=False)
     return await cursor.fetchone() == (True,)
 
 
