@@ -127,7 +127,7 @@ COMMAND_SECTIONS = {
         CommandEntry(
             "role sync", "postgres:synchronize_role", "Copy a password hash to all servers."
         ),
-        CommandEntry("role password", "postgres:set_role_password", "Store a role's password."),
+        CommandEntry("role password", "security:set_role_password", "Store a role's password."),
         CommandEntry(
             "server reinstall", "postgres:reinstall_server", "Hook: change the major version."
         ),

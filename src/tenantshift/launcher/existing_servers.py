@@ -28,7 +28,7 @@ def accept_connection_string(
         raise RefusedError(f"server {server} already exists with another connection string")
     asyncio.run(_check_connection(server, connection_string, password))
     if password and not fleet.hosts:  # With hosts, `server add` is refused next.
-        store_password(state, format_password_key(server), password)
+        store_password(state.path, format_password_key(server), password)
     return connection_string
 
 

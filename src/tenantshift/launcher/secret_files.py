@@ -20,6 +20,7 @@ from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FIL
 
 CREDENTIALS_FILE_NAME = "credentials.json"
 HOSTS_DIRECTORY_NAME = "hosts"
+GENERATED_PASSWORD_ROLES = (OWNER_ROLE, SUPERUSER_ROLE, POOLER_ADMIN_ROLE)
 
 
 class TokenKind(StrEnum):
@@ -48,9 +49,7 @@ def _create_credentials(path: Path) -> None:
             admin_tokens=(generate_token(),),
             read_only_tokens=(generate_token(),),
             data_tokens=(generate_token(),),
-            passwords={
-                role: generate_token() for role in (OWNER_ROLE, SUPERUSER_ROLE, POOLER_ADMIN_ROLE)
-            },
+            passwords={role: generate_token() for role in GENERATED_PASSWORD_ROLES},
         )
         write_json_file(path, credentials)
 
@@ -107,8 +106,7 @@ def apply_rotation_step(directory: Path, kind: TokenKind, step: RotationStep) ->
 
     The newest token stays last until `REVOKE`, so repeating `ACTIVATE` changes nothing.
     """
-    path = directory / CREDENTIALS_FILE_NAME
-    credentials = read_credentials(path)
+    credentials = read_credentials(directory / CREDENTIALS_FILE_NAME)
     field_name = f"{kind.replace('-', '_')}_tokens"
     tokens: tuple[str, ...] = getattr(credentials, field_name)
     if step == RotationStep.ADD:
@@ -122,15 +120,24 @@ def apply_rotation_step(directory: Path, kind: TokenKind, step: RotationStep) ->
         tokens = tokens[:1]
     elif tokens[0] != tokens[-1]:
         tokens = (tokens[-1], *tokens)
-    credentials = msgspec.structs.replace(credentials, **{field_name: tokens})
+    _write_credentials(directory, msgspec.structs.replace(credentials, **{field_name: tokens}))
+
+
+def _write_credentials(directory: Path, credentials: Credentials) -> None:
+    """In a secrets directory, also write the copy of each host."""
+    path = directory / CREDENTIALS_FILE_NAME
     for copy_path in (path, *directory.glob(f"{HOSTS_DIRECTORY_NAME}/*/{CREDENTIALS_FILE_NAME}")):
         write_json_file(copy_path, credentials)
 
 
-def store_password(state: StateDirectory, key: str, password: str) -> None:
-    credentials = read_credentials(state.credentials_file)
+def store_password(directory: Path, key: str, password: str) -> None:
+    """`directory` is a state directory or a secrets directory."""
+    credentials = read_credentials(directory / CREDENTIALS_FILE_NAME)
+    if key == SUPERUSER_ROLE and credentials.passwords.get(key, password) != password:
+        earlier = (*credentials.earlier_superuser_passwords, credentials.passwords[key])
+        credentials = msgspec.structs.replace(credentials, earlier_superuser_passwords=earlier)
     credentials.passwords[key] = password
-    write_json_file(state.credentials_file, credentials)
+    _write_credentials(directory, credentials)
 
 
 def get_default_secrets_directory(fleet_path: Path) -> Path:

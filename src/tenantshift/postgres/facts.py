@@ -9,6 +9,7 @@ from tenantshift.postgres.access.commands import collect_required_roles, list_en
 from tenantshift.postgres.access.role_uses import find_using_databases
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.hosts import connect_to_primaries, describe_superseded_primary
+from tenantshift.postgres.password_monitor import check_owner_password
 from tenantshift.postgres.programs import find_client_program
 from tenantshift.postgres.schema.features import read_features
 from tenantshift.postgres.session import SqlError
@@ -56,6 +57,9 @@ async def collect_facts(
     await _check_replication(connection_parameters, facts)
     owners = await server.fetch_rows(_OWNERS_QUERY, databases)
     facts.findings.extend(_check_owners(owners, roles_with_password))
+    facts.findings.extend(
+        await check_owner_password(server, driver.get_passwords(), includes_unused_role=True)
+    )
     return facts
 
 

@@ -12,6 +12,7 @@ from tenantshift.postgres.cancellation import CancellationConfirmer
 from tenantshift.postgres.directory import Directory
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.hosts import PrimaryHost
+from tenantshift.postgres.password_monitor import PasswordMonitor
 from tenantshift.postgres.plpgsql import install_plpgsql
 from tenantshift.postgres.preflight import Preflight
 from tenantshift.postgres.promotion_delay import PromotionDelayMonitor
@@ -66,8 +67,10 @@ class AgentPrimary:
     async def run_actions(self, other_actions: Mapping[str, Action]) -> None:
         """Repeat the monitors, the maintenance and `other_actions` until the generation ends."""
         driver = self.driver
+        passwords = PasswordMonitor(driver.server, driver.get_passwords, self._service.problems)
         actions: dict[str, Action] = {
             "maintaining roles": _add_delay(driver.lifecycle.roles.run_maintenance),
+            "checking passwords": passwords.monitor_passwords,
             "installing plpgsql": _add_delay(partial(install_plpgsql, driver.server)),
             "measuring databases": _add_delay(driver.refresh_usage),
             "dropping idle templates": _add_delay(driver.templates.drop_idle_templates),

@@ -26,6 +26,8 @@ class Credentials(msgspec.Struct, frozen=True, kw_only=True):
     read_only_tokens: Tokens
     data_tokens: Tokens
     passwords: dict[str, str] = {}  # by PostgreSQL role
+    earlier_superuser_passwords: tuple[str, ...] = ()
+    """Oldest first. A backup, or an instance that missed `ALTER ROLE`, accepts no other."""
     webhook_url: str | None = None  # often contains a secret
 
 

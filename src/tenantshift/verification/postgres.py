@@ -2,6 +2,7 @@
 
 import json
 import re
+from urllib.parse import quote
 
 import psycopg
 from psycopg.conninfo import make_conninfo
@@ -18,7 +19,7 @@ class PostgresServers:
         directory = cluster.state_directory
         passwords = json.loads((directory / "credentials.json").read_bytes())["passwords"]
         self._ports = json.loads((directory / "deployment.json").read_bytes())["ports"]
-        self._superuser_password = passwords["postgres"]
+        self._superuser_password = quote(passwords["postgres"], safe="")
         self.owner_login = {"user": "tenant_owner", "password": passwords["tenant_owner"]}
 
     def get_conninfo(self, server: str, database: str = "postgres") -> str:

@@ -1,7 +1,6 @@
 """Commands that check and prepare PostgreSQL servers."""
 
 import asyncio
-import sys
 from typing import Annotated
 
 import typer
@@ -9,11 +8,9 @@ import typer
 from tenantshift.cli.parameters import TenantArgument, parse_server_name
 from tenantshift.cli.session import CommandSession
 from tenantshift.launcher.reinstallation import reinstall_instances
-from tenantshift.launcher.secret_files import store_password
 from tenantshift.postgres.instance.settings import Installation
-from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.poolers import PoolMode
-from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, SUPERUSER_ROLE
 from tenantshift.protocol.postgres_admin import (
     DifferenceSpec,
     DifferencesView,
@@ -69,29 +66,6 @@ def synchronize_role(
         "POST", f"/v1/servers/{source}/sync-role", RoleSyncView, RoleSyncSpec(role=role)
     )
     session.print_result(view, f"{role} has one password hash on {len(view.servers)} servers.")
-
-
-def set_role_password(
-    session: CommandSession, role: Annotated[str, typer.Argument(metavar="ROLE")]
-) -> None:
-    """Give this host's PgBouncers and app servers an existing role's password.
-
-    The password is read from the terminal or standard input. The role itself is not changed.
-    The data API needs it for an adopted database's owner, and PgBouncer for a role without a
-    SCRAM hash.
-    """
-    if role in (OWNER_ROLE, SUPERUSER_ROLE, POOLER_ADMIN_ROLE):
-        raise InvalidRequestError(f"the password of {role} is generated: use another role")
-    session.state.read_cluster_file()  # Explains a wrong --state-dir.
-    if sys.stdin.isatty():
-        password = typer.prompt(f"Password of {role}", hide_input=True, err=True)
-    else:
-        password = sys.stdin.readline().rstrip("\r\n")
-    if not password or not password.isprintable():
-        raise InvalidRequestError("expected a password of printable characters on standard input")
-    with session.state.acquire_lock():
-        store_password(session.state, role, password)
-    session.print_result({"role": role}, f"Stored the password of {role}. It applies within 2 s.")
 
 
 def set_pool_mode(

@@ -1,5 +1,6 @@
-"""Commands for certificates and tokens."""
+"""Commands for certificates, tokens and passwords."""
 
+import sys
 import time
 from pathlib import Path
 from typing import Annotated, Literal
@@ -13,14 +14,17 @@ from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import read_deployment
 from tenantshift.launcher.fleet_file import read_fleet_file
 from tenantshift.launcher.secret_files import (
+    GENERATED_PASSWORD_ROLES,
     HOSTS_DIRECTORY_NAME,
     RotationStep,
     TokenKind,
     apply_rotation_step,
     get_default_secrets_directory,
     issue_host_secrets,
+    store_password,
 )
 from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.protocol.postgres import format_password_key
 from tenantshift.runtime.credentials import RELOAD_INTERVAL_SECONDS
 
 KindArgument = Annotated[TokenKind, typer.Argument()]
@@ -125,3 +129,44 @@ def _apply_local_step(session: CommandSession, kind: TokenKind, step: RotationSt
         apply_rotation_step(session.state.path, kind, step)
         Cluster(session.state, read_deployment(session.state)).save_files()
         time.sleep(1.5 * RELOAD_INTERVAL_SECONDS)
+
+
+def set_role_password(
+    session: CommandSession,
+    role: Annotated[str, typer.Argument(metavar="ROLE")],
+    secrets_dir: SecretsOption = None,
+) -> None:
+    """Give this host's processes an existing role's password.
+
+    The password is read from the terminal or standard input. The role itself is not changed.
+    The data API needs it for an adopted database's owner, and PgBouncer for a role without a
+    SCRAM hash. ROLE `server:NAME` is the agents' role on the existing server NAME. For that,
+    `postgres`, `tenant_owner` and `tenantshift_sidecar`, run `down` and `up` afterwards.
+    """
+    is_generated = role in GENERATED_PASSWORD_ROLES
+    if secrets_dir:
+        store_password(secrets_dir, role, _read_password(role))
+        next_step = _describe_distribution(secrets_dir)
+    else:
+        if read_deployment(session.state).fleet.hosts and is_generated:  # `up` would replace it.
+            raise InvalidRequestError(
+                f"this fleet has [[hosts]]: store the password of {role} with --secrets-dir"
+            )
+        password = _read_password(role)
+        with session.state.acquire_lock():
+            store_password(session.state.path, role, password)
+        next_step = "It applies within 2 s."
+    if is_generated or role.startswith(format_password_key("")):
+        start_step = next_step if secrets_dir else "Then run `tenantshift up`."
+        next_step = f"Once the servers have it, run `tenantshift down` on each host. {start_step}"
+    session.print_result({"role": role}, f"Stored the password of {role}. {next_step}")
+
+
+def _read_password(role: str) -> str:
+    if sys.stdin.isatty():
+        password: str = typer.prompt(f"Password of {role}", hide_input=True, err=True)
+    else:
+        password = sys.stdin.readline().rstrip("\r\n")
+    if not password or not password.isprintable():
+        raise InvalidRequestError("expected a password of printable characters on standard input")
+    return password

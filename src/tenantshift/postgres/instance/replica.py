@@ -233,6 +233,14 @@ class PatroniReplica:
                     self._stopped_start_count = self._guard.start_count
         return previous_count is not None and previous_count == self._stopped_start_count
 
+    async def needs_new_password(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
+        """Without a login, Patroni makes a standby follow the primary only when it starts it."""
+        addresses = [peer.sql_address for peer, s in peers.items() if s.wal and s.wal.is_primary]
+        if not addresses or own.wal is None or own.wal.is_primary:
+            return False
+        is_detached = own.wal.upstream_addresses.isdisjoint(addresses)
+        return is_detached and await self._wal_reader.has_missed_password_change(addresses[0])
+
     async def repair_standby(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
         """Call this repeatedly, with `peers` read after `own`. Return whether to clone again."""
         primaries = [

@@ -81,7 +81,9 @@ class Supervisor:
             contents = self._installation_file.read_bytes()
             self._installation = decode_stored_json(contents, Installation, self._installation_file)
         self._requested_installation = self._installation
-        self._wal_reader = WalReader(settings.get_own_address().sql_address, self._get_password)
+        self._wal_reader = WalReader(
+            settings.get_own_address().sql_address, context.get_credentials
+        )
         self._admission = AdmissionFile(directory.path, self._wal_reader)
         self._watchdog = PostmasterWatchdog(self._pgdata)
         self._problem: str | None = "PostgreSQL has not started"
@@ -375,6 +377,9 @@ class Supervisor:
             self._restart_instance(stops_immediately=False)  # `pg_control` gets its timeline.
         elif await replica.is_kept_stopped(status, peers):
             logger.warning("standby_is_kept_stopped")
+            self._restart_instance(stops_immediately=False)
+        elif await replica.needs_new_password(status, peers):
+            logger.warning("standby_missed_password_change")
             self._restart_instance(stops_immediately=False)
         elif await replica.repair_standby(status, peers):
             self._needs_clone = True

@@ -22,6 +22,7 @@ from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.standbys import LEAVE_FORK_SEGMENT, STREAMING_STANDBY_CONDITION
 from tenantshift.protocol.postgres import SUPERUSER_ROLE, format_connection_url
+from tenantshift.runtime.credentials import Credentials
 
 QUERY_TIMEOUT_SECONDS = 2.0
 
@@ -62,9 +63,10 @@ WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = {name})
 
 
 class WalReader:
-    def __init__(self, sql_address: str, get_password: Callable[[], str]) -> None:
+    def __init__(self, sql_address: str, get_credentials: Callable[[], Credentials]) -> None:
         self._sql_address = sql_address
-        self._get_password = get_password
+        self._get_credentials = get_credentials
+        self._has_earlier_password = False  # at the latest login to this instance
         self._lock = asyncio.Lock()
         self._session: SqlSession | None = None
         self._start_time: datetime | None = None
@@ -144,6 +146,16 @@ class WalReader:
             query = _IS_SEGMENT_REMOVED_QUERY.format(lsn=format_lsn(own.replay_lsn + 1))
             return not await session.fetch_value(query)
 
+    async def has_missed_password_change(self, primary_address: str) -> bool:
+        """Return whether the primary accepts the stored password, but this instance does not."""
+        for sql_address in (self._sql_address, primary_address):
+            if self._has_earlier_password:
+                try:
+                    (await self._connect(sql_address)).close()
+                except SessionLostError:
+                    return False
+        return self._has_earlier_password
+
     async def provide_slot(self, sql_address: str, name: str) -> None:
         with contextlib.suppress(SqlError):  # Patroni can create it concurrently.
             async with self._open_session(sql_address) as session:
@@ -169,9 +181,21 @@ class WalReader:
     async def _connect(self, sql_address: str, **parameters: str) -> SqlSession:
         url = format_connection_url(SUPERUSER_ROLE, [sql_address], "postgres")
         defaults = {"conninfo": url, "connect_timeout": 2, "client_encoding": "UTF8"}
-        return await SqlSession.connect(
-            {**defaults, "password": self._get_password(), **parameters}
-        )
+        credentials, is_own = self._get_credentials(), sql_address == self._sql_address
+        current = password = credentials.passwords[SUPERUSER_ROLE]
+        # A promotion needs the position of a standby that has not replayed `ALTER ROLE` yet.
+        remaining = list(credentials.earlier_superuser_passwords if is_own else ())
+        while True:
+            try:
+                session = await SqlSession.connect({**defaults, "password": password, **parameters})
+            except SessionLostError as error:
+                if not (remaining and "password authentication failed" in str(error)):
+                    raise
+                password = remaining.pop()
+            else:
+                if is_own:
+                    self._has_earlier_password = password != current
+                return session
 
     async def _query_state(self, session: SqlSession) -> WalState:
         """The position is read last, so it is final if the standby was already detached."""
