@@ -13,7 +13,7 @@ recoveries, so a lower one is an old disk: it adopts the identity again, and is 
 other. A rebuild also keeps a placement whose server has never had the copy, as `missing_copy`.
 
 **Second fix.** If the catalog and a server were both old, a deleted tenant still returned, because only those two disks recorded the
-deletion. Up to three other servers now record it before it finishes. A rebuild gives no route to a copy at or below a deleted epoch, and
+deletion. Up to three other servers now record it before it finishes. A rebuild gives no route to [that server's](witness-1-deletion-removes-a-namesake.md) old copy, and
 the repair fences and keeps it. The same record lets a rebuild delete a retired copy of that tenant, which had blocked a drain (journal 39).
 
 **Cost and remainder.** A deletion takes one more round trip, or 2 s if no witness answers. One optional field in a ledger record. A tenant

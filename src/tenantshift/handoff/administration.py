@@ -63,8 +63,10 @@ class Administration:
     async def witness_change(self, command: WitnessChange) -> None:
         catalog = command.catalog
         record: records.Record
-        if command.deleted_copy:
-            record = records.TenantDeleted(command.deleted_copy, is_remote=True, catalog=catalog)
+        if command.deleted_copy and command.deleting_server:
+            record = records.TenantDeleted(
+                command.deleted_copy, remote_server=command.deleting_server, catalog=catalog
+            )
         else:  # Repeating the fence changes only the stored revision.
             boot_id = catalog.boot_id
             record = records.CatalogBootFenced(catalog.identity, boot_id, boot_id, catalog=catalog)
@@ -153,4 +155,5 @@ class Administration:
             disks=disks,
             pruned_epoch=state.pruned_epoch,
             deleted_epochs=dict(state.deleted_epochs),
+            deleting_servers=dict(state.deleting_servers),
         )

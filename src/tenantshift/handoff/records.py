@@ -376,13 +376,13 @@ class DeferralsEnded(BaseRecord, frozen=True):
 
 
 class TenantDeleted(DeletionStarted, frozen=True):
-    is_remote: bool = False  # The copy was active on another server, and this one is a witness.
+    remote_server: tuple[str, int] | None = None  # On a witness: the copy's server and incarnation.
 
     def get_deletable_roles(self) -> tuple[CopyRole, ...]:
         return (CopyRole.CREATING, CopyRole.ACTIVE, CopyRole.FENCED)
 
     def check(self, state: LedgerState) -> None:
-        if not self.is_remote:
+        if not self.remote_server:
             super().check(state)
         elif state.deleted_epochs.get(self.copy.tenant, 0) >= self.copy.epoch:
             raise AlreadyAppliedError(f"the deletion of copy {self.copy} is recorded")
@@ -390,8 +390,11 @@ class TenantDeleted(DeletionStarted, frozen=True):
             raise StaleEpochError(f"copy {self.copy} is on this server")
 
     def apply(self, state: LedgerState) -> None:
-        if self.is_remote or state.get_role(self.copy) is CopyRole.ACTIVE:
+        if self.remote_server or state.get_role(self.copy) is CopyRole.ACTIVE:
             state.deleted_epochs[self.copy.tenant] = self.copy.epoch
+            state.deleting_servers.pop(self.copy.tenant, None)
+        if self.remote_server:
+            state.deleting_servers[self.copy.tenant] = self.remote_server
         super().apply(state)
 
 
@@ -449,6 +452,7 @@ class FloorsPruned(BaseRecord, frozen=True):
                 del state.epoch_floors[tenant]
                 state.handoffs.pop(tenant, None)
                 state.deleted_epochs.pop(tenant, None)
+                state.deleting_servers.pop(tenant, None)
                 state.pruned_epoch = max(state.pruned_epoch, floor)
 
 

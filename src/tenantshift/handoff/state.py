@@ -45,6 +45,7 @@ class LedgerState(Struct):
     handoffs: dict[str, Handoff] = {}  # by tenant
     epoch_floors: dict[str, int] = {}  # by tenant, oldest first; nothing starts at or below it
     deleted_epochs: dict[str, int] = {}  # by tenant, of its deleted active copy; pruned as floors
+    deleting_servers: dict[str, tuple[str, int]] = {}  # of those that another server deleted
     pruned_revision: int = 0  # replaces the pruned floors: no earlier command starts anything
     pruned_epoch: int = 0  # the highest pruned floor
     sealed: bool = False

@@ -33,7 +33,7 @@ async def advance_witness_versions(core: OrchestratorCore) -> None:
 
 async def store_change_evidence(core: OrchestratorCore) -> None:
     """Return once a server can detect a catalog that lacks any commit from before this call."""
-    await _wait_for_witness(core, _list_candidates(core), None)
+    await _wait_for_witness(core, _list_candidates(core))
 
 
 async def store_deletion_evidence(core: OrchestratorCore, server: str, copy: CopyId) -> None:
@@ -45,7 +45,7 @@ async def store_deletion_evidence(core: OrchestratorCore, server: str, copy: Cop
         if name != server and core.fleet.get_capacity(name).has_had_copies
     ]
     names.sort(key=lambda name: zlib.crc32(f"{name}/{copy}".encode()))  # Spreads the floors.
-    await _wait_for_witness(core, names, copy)
+    await _wait_for_witness(core, names, copy, (server, core.fleet.get_server(server).incarnation))
 
 
 def _list_candidates(core: OrchestratorCore) -> list[str]:
@@ -54,7 +54,10 @@ def _list_candidates(core: OrchestratorCore) -> list[str]:
 
 
 async def _wait_for_witness(
-    core: OrchestratorCore, names: list[str], deleted_copy: CopyId | None
+    core: OrchestratorCore,
+    names: list[str],
+    deleted_copy: CopyId | None = None,
+    deleting_server: tuple[str, int] | None = None,
 ) -> None:
     """A change succeeds without a witness, because operators must act while servers are down."""
 
@@ -63,7 +66,7 @@ async def _wait_for_witness(
             get_server_keys(name), partial(_advance_capacity_version, name=name)
         )
         header = core.commands.get_header(name, incarnation)
-        await core.commands.send(WitnessChange(deleted_copy, **header))
+        await core.commands.send(WitnessChange(deleted_copy, deleting_server, **header))
 
     if not names:
         return

@@ -194,6 +194,7 @@ class WitnessChange(Command[None], frozen=True):
     """Store `catalog`, and that another server has deleted its tenant's live `deleted_copy`."""
 
     deleted_copy: CopyId | None
+    deleting_server: tuple[str, int] | None = None  # its name and incarnation
 
 
 class SetSuspended(Command[None], frozen=True):
@@ -306,7 +307,8 @@ class ServerInventory(Struct, frozen=True):
     conversion_started: bool
     disks: list[DiskScan]
     pruned_epoch: int = 0  # no tenant's floor was higher when it was pruned
-    deleted_epochs: dict[str, int] = {}  # by tenant, the epoch at which it was deleted here
+    deleted_epochs: dict[str, int] = {}  # by tenant, the epoch at which it was deleted
+    deleting_servers: dict[str, tuple[str, int]] = {}  # as in `LedgerState`
 
 
 class GetInventory(ServerRequest[ServerInventory], frozen=True):

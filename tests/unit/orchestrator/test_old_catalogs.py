@@ -276,7 +276,7 @@ async def test_backup_does_not_restore_a_deleted_tenant_of_a_rebuilt_server(regi
     region.restart_catalog(None)
     await region.wait_for_recovery()
 
-    await region.call_with_core(backup.restore_backup_page, page)
+    await region.fleet.retry_admin_call(lambda api: backup.restore_backup_page(api.core, page))
 
     await region.wait_for_recovery()
     assert "t1" not in await region.list_routes()

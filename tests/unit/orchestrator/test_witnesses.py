@@ -125,3 +125,24 @@ async def test_restored_copy_of_a_deleted_tenant_is_kept_and_can_be_revived(regi
     await region.wait_for_recovery()
     await region.wait_for_tenant("t0", server="db-0")
     await region.check_value()
+
+
+@simulate
+async def test_forgotten_servers_deletion_does_not_remove_a_later_namesake(region):
+    await region.create_tenant("acme", server="db-1")
+    region.kill("db-0")  # As a witness, it would keep the epoch from recurring.
+    await region.call("tenants.delete_tenant", "acme")
+    region.kill("db-1", "db-2")
+    region.restart_catalog(None)
+    region.start("db-0")
+    await asyncio.sleep(30)
+    update = admin.RegionUpdate(moves_paused=False, forget_absent_servers=True)
+    await region.wait_for("region_admin.update_region", update)
+    await region.create_tenant("acme", server="db-0")
+
+    region.start("db-1", "db-2")
+    await region.wait_for_recovery()
+    assert (await region.list_routes()).get("acme") == ("db-0", 1)
+    region.restart_catalog(None)
+    await region.wait_for_recovery()
+    assert (await region.list_routes()).get("acme") == ("db-0", 1)

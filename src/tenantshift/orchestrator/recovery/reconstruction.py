@@ -179,10 +179,21 @@ class Reconstruction:
         self._locations[tenant] = max(location, self._locations.get(tenant, location))
 
     def _remove_deleted_locations(self) -> None:
-        """An old disk can have an active copy of a deleted tenant. The repair fences it."""
-        for tenant, epoch in self._deleted_epochs.items():
-            if tenant in self._locations and self._locations[tenant].epoch <= epoch:
-                self._servers_to_repair.add(self._locations.pop(tenant).server)
+        """An old disk can have an active copy of a deleted tenant. The repair fences it.
+
+        Epochs recur once a catalog has forgotten servers, so a copy elsewhere may be a namesake.
+        """
+        for witness in self._inventories.values():
+            for tenant, (server, incarnation) in witness.deleting_servers.items():
+                location = self._locations.get(tenant)
+                if (
+                    location
+                    and location.server == server
+                    and self._servers[server].incarnation == incarnation
+                    and location.epoch <= witness.deleted_epochs[tenant]
+                ):
+                    del self._locations[tenant]
+                    self._servers_to_repair.add(server)
 
     def _is_lost(self, server: str) -> bool:
         return server in self._servers and server not in self._inventories
