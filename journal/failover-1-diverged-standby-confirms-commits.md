@@ -12,10 +12,17 @@ it: with plain PostgreSQL and 2 MB of diverged WAL, 20 of 20 synchronous commits
 at its supervisor's first query and before an agent serves it. A standby that has diverged within the fork's segment is then behind
 each commit, and PostgreSQL refuses one whose WAL ends in a later segment.
 
-**Cost and remainder.** Up to 16 MB of WAL for each promotion. A direct client can commit before that switch: for about 0.1 s
-under `up`, and until an agent connects on an adopted server. PostgreSQL has no hook between a promotion and the first commit.
+A direct client could still commit before that switch. So under `up`, a promotion first restricts `synchronous_standby_names` to the
+standbys that have answered, are not ahead, and follow no other instance. The supervisor ends that once a quorum has streamed past the switch.
 
-Delaying only the confirmations until the switch, by `pg_hba.conf` or `synchronous_standby_names`, would not help: a commit that
-waits is already below the diverged standby's position. Excluding clients at every promotion would, under `up`. It was not tried.
+**Failed attempt.** Excluding clients through the admission file until the switch. Each new primary then refused logins for a moment, which
+failed five existing tests, and every session of the standby ended.
 
-**Test.** tests/postgres/test_diverged_standbys.py, which forces the race.
+**Cost.** Up to 16 MB of WAL for each promotion. If none of those standbys follows, as with two instances, commits resume up to 0.5 s later.
+An operator's own `ALTER SYSTEM SET synchronous_standby_names` is not restricted.
+
+**Remainder.** An adopted server until an agent connects. No process of tenantshift takes part in its promotion, and the test shows the bug on
+PostgreSQL alone. `recovery_end_command` can write no WAL, and does not know which standbys have diverged. Delaying all confirmations
+until the switch does not help, because a commit that waits is already below the diverged standby's position.
+
+**Test.** tests/postgres/test_diverged_standbys.py, which forces the races.

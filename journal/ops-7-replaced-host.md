@@ -19,8 +19,10 @@ has only changes of routes. It now looks up each server's addresses every 30 s, 
 Refusing to restart a primary before its peers was rejected: hosts with primaries of different servers would wait for
 each other, and a crash in between would still stop the server.
 
-**Cost and remainder.** An instance that restarts with the old flags after the new one is verified does not learn the
-address before its host's `up` and `restart`. The lost host must not run again.
+An instance that restarted with its old flags forgot the announced address. It now keeps that in `replaced-peers.json`, until its flags change.
 
-**Test.** `tests/postgres/test_replaced_hosts.py`, with an expected failure for the remainder; `tests/operator/test_fleet_edits.py`:
+**Cost and remainder.** An instance that is down until the new one is verified does not learn the address before its host's `up` and
+`restart`. Announcing it for longer was rejected: a lost host that was only paused would then count as a witness. That host must not run again.
+
+**Test.** `tests/postgres/test_replaced_hosts.py`; `tests/operator/test_fleet_edits.py`:
 `test_etcd_drops_the_voter_of_a_replaced_host`.

@@ -11,7 +11,9 @@ primary's position, they may stream. The databases stay closed until they are co
 **Cost and remainder.** Such a standby is unprotected against a primary that lacks only its last second or two. The agent
 recognizes this state by PostgreSQL's English message.
 
-**Rejected for the remainder, without an attempt.** Such a standby refuses replication connections too, and reports its position
-only once it streams, which overwrites its WAL. Waiting for an operator would bring back this outage for every intact primary.
+**No fix keeps both.** Such a standby refuses replication connections too, and reports its position only once it streams, which overwrites its WAL.
+Take a primary that crashed before a last, unreported commit, and one that lost it. Their disks, the catalog and the standby's replies are the
+same, but the first must stream to end the outage, and the second must not. Waiting for an operator would bring back this outage for every intact primary.
 
 **Test.** `test_adopted_primary_opens_although_its_standby_needs_wal_first` in tests/postgres/test_subtransactions.py.
+`test_standby_that_needs_wal_keeps_a_commit_that_its_primary_lacks` shows the remainder.

@@ -18,7 +18,8 @@ restarted it. That covers a standby that Patroni has already rewound. Requiring 
 verify it.
 
 **Cost and remainder.** The point-in-time recovery of such a server needs `server accept-rollback`. If Patroni rewinds the
-standby before an agent's check, the commits are gone, and those of the last second or two without a report.
+standby before an agent's check, the commits are gone, and those of the last second or two without a report. No fix exists for
+those: every disk and the catalog are then the same as if the commits had never been made.
 
 **Test.** tests/postgres/test_restarted_primaries.py: `test_primary_that_is_promoted_at_its_restart_is_compared` and
 `test_promoted_old_disk_is_quarantined_although_its_standbys_were_cloned`.

@@ -16,7 +16,8 @@ tears no page. A `REINDEX` was rejected: it runs the tenant's code, and cannot p
 
 **Cost and remainder.** Such a start lists every database's directory, and can take a second election. It also rewrites
 each unlogged GiST index.
-A rolling `restart` fails over, and a standby has no unlogged data.
+A rolling `restart` fails over, and a standby has no unlogged data. PostgreSQL never sends those rows, and empties them after a crash, so no fix
+exists for a failure. `restart` could keep them only by stopping all instances together, which is `down` and `up`.
 
 **Test.** tests/postgres/test_reinstallation.py: `test_clean_restart_keeps_unlogged_tables`,
 `test_unlogged_rows_do_not_return_after_another_primary`, and `test_clean_restart_keeps_an_unlogged_table_with_a_gist_index`.

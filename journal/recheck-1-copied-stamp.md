@@ -4,12 +4,12 @@
 
 **Cause.** `pg_rewind` copies a tablespace's whole location, with the source's [stamp](record-5-surviving-tablespace.md).
 
-**Fix.** The first start after a rewind deletes the stamp of each peer that answers, and reports that it uses other directories.
+**Fix.** The approval of a rewind records the stamps of the peers that report other directories, and the next start deletes those.
+The first fix asked the peers only at that start, and missed a source that no longer answered.
 
 **Rejected.** Ignoring peers' stamps before a clone: on a network file system, it could erase another host's directory.
 
-**Cost.** One probe of the peers at that start.
+**Cost.** The file `copied-stamps.json`, until that start.
 
-**Remainder.** If the source does not answer that probe, its stamp stays. A later clone then waits, and logs the path to remove.
-
-**Test.** `test_rewound_instance_that_loses_its_data_directory_is_cloned` in tests/postgres/test_tablespace_directories.py.
+**Test.** `test_rewound_instance_that_loses_its_data_directory_is_cloned` in tests/postgres/test_tablespace_directories.py, and
+tests/postgres/test_copied_stamps.py.

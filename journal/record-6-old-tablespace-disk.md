@@ -15,6 +15,10 @@ Storing the last checkpoint's position instead would be exact. It was rejected: 
 **Cost and remainder.** With tablespaces, one synced write a second on each disk. A disk from the last second before a crash,
 or from while the supervisor was paused, passes. It lacks rows only if a checkpoint ended in that time.
 
+**Failed attempt.** `experiments/page_lsn_checks.py` compares the pages that the WAL names between the stamp's checkpoint and the last one. It finds
+that disk, but also rejects an intact one after a crash that follows a rollback: PostgreSQL empties a new table's file before it writes the abort record.
+The checkpoint may also have removed that WAL.
+
 `status` at first showed only a missing instance, because no agent can see the cause. On that instance's host it now asks the
 supervisor (`test_up_names_a_tablespace_that_all_instances_lack`). The admin API and other hosts still lack the cause.
 

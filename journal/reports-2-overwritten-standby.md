@@ -22,6 +22,11 @@ If no agent sees the primary down, a standby can still be overwritten, unless th
 disk can tell that it is old, and PostgreSQL runs no command at its start. Suspending every standby whenever a primary is unreachable was rejected, because
 `ALTER SYSTEM` would race with each failover's own change of `primary_conninfo`.
 
+**Failed attempt.** A standby runs its `restore_command` before it reconnects, so `experiments/restore_command_copy.py` saves the segment there.
+The command cannot tell which version matters: the first copy was from an earlier disconnection, and the last one was already overwritten. Only keeping
+every version had the commit. That takes 16 MB for each disconnection without a bound while no agent runs, changes the operator's recovery from
+an archive, and does not stop Patroni's rewind.
+
 **Test.** tests/postgres/test_external_standbys.py: `test_old_disk_is_closed_until_the_standby_is_promoted[True]` forces
 the race, and `test_overwritten_wal_is_restored_if_an_agent_ran_while_the_primary_was_down` the early reconnection.
 `test_standby_that_reconnects_before_any_check_can_be_promoted` shows the remainder.

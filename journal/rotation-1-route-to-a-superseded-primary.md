@@ -8,6 +8,9 @@ so no agent had the stored route, and the catalog confirmed only the server and 
 
 **Fix.** Only a directory from the agent that the catalog names as primary can replace a later route.
 
-**Cost.** None. **Remainder**, not reproduced: a promotion that the catalog never learned of leaves the old agent as its primary.
+The same happened if no orchestrator ran during the promotion, because the catalog then still named the old agent. So an agent answers that it does not
+serve only if it sees its peer serve the latest generation that it knows. Otherwise it counts as silent.
+
+**Cost.** The RPC error code `primary_unreachable`. A restored server's route waits until its agents reach each other.
 
 **Test.** tests/postgres/test_superseded_routes.py.

@@ -11,6 +11,7 @@ that had left, until an operator stopped it.
 that do not stream from the new one cannot form a quorum, and the new one can commit and has the ledger's position. They then close the old one.
 
 **Remainder.** An asynchronous old primary still needs an operator. Direct clients read old data until it is closed, because
-PostgreSQL confirms no read. Clients of a restarted primary still wait for an agent, because only an agent can check its disk.
+PostgreSQL confirms no read. Whatever would close it in time can be paused or cut off, and a promotion cannot wait for that,
+because a dead host is equally silent. Clients of a restarted primary still wait for an agent, because only an agent can check its disk.
 
 **Test.** tests/postgres/test_superseded_primaries.py.

@@ -31,11 +31,11 @@ class ExternalInstance:
         data_directory.mkdir()
         shutil.chown(data_directory, SERVICE_USER or os.geteuid())
 
-    def start(self):
+    def start(self, *flags):
         options = f"-p {self.port} -h 127.0.0.1 -k '' --wal_level=logical"
         log_file = self.data_directory / "log"
         run_program(
-            "pg_ctl", "start", "-D", self.pgdata, "-o", options, "-l", log_file, "-t", "180"
+            "pg_ctl", "start", "-D", self.pgdata, "-o", options, "-l", log_file, "-t", "180", *flags
         )
 
     def print_log_tail(self):

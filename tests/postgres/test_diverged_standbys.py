@@ -1,11 +1,14 @@
 """A diverged standby streams the old timeline's last segment, and reports its own WAL's end."""
 
 import base64
+import contextlib
 import json
 import re
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from tenantshift.runtime.libpq import abort_connection
 from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import add_external_server, run_external_server
 from tests.postgres.patroni import (
@@ -32,6 +35,9 @@ from tests.postgres.support import (
 COMMIT = "SELECT pg_logical_emit_message(true, '', '')"
 LARGE_COMMIT = "SELECT pg_logical_emit_message(true, '', repeat('x', 2000000))"
 DIVERGENCE_MESSAGE = "forked off current database system timeline"
+WAIT_FOR_PROMOTION = """
+DO $$BEGIN WHILE pg_is_in_recovery() LOOP PERFORM pg_sleep(0.001); END LOOP; END$$
+"""
 
 
 def hide_promotion(cluster, leader):
@@ -46,8 +52,8 @@ def hide_promotion(cluster, leader):
     send_etcd_request(cluster, leader.server, "put", request)
 
 
-def test_diverged_standby_neither_confirms_commits_nor_allows_its_own_rewind(create_cluster):
-    cluster = create_server(create_cluster, wal_retrieve_retry_interval="5ms")
+def crash_diverged_primary(cluster):
+    """Returns the instances. The last one lags, and its Patroni is suspended."""
     first, second, lagging = get_instances(cluster)
     wait_for_standbys(cluster, "db-0")
     find_patroni(lagging).suspend()
@@ -61,6 +67,12 @@ def test_diverged_standby_neither_confirms_commits_nor_allows_its_own_rewind(cre
         disconnect_standbys(first, connection)
         connection.execute(LARGE_COMMIT)
     crash_instances(first)
+    return first, second, lagging
+
+
+def test_diverged_standby_neither_confirms_commits_nor_allows_its_own_rewind(create_cluster):
+    cluster = create_server(create_cluster, wal_retrieve_retry_interval="5ms")
+    first, second, _ = crash_diverged_primary(cluster)
     assert promote_standby(cluster, first) == second
     hide_promotion(cluster, second)
     read_log = watch_log(first)
@@ -73,6 +85,37 @@ def test_diverged_standby_neither_confirms_commits_nor_allows_its_own_rewind(cre
     find_patroni(second).resume()
     wait_until(lambda: re.search("waits_for_a_follower|servers diverged", read_log()), "a rewind")
     assert "servers diverged" not in read_log()
+
+
+def test_diverged_standby_does_not_confirm_the_first_commit_after_a_promotion(create_cluster):
+    """That commit precedes the supervisor's switch to a new WAL segment."""
+
+    def commit_after_promotion():
+        connection.execute(WAIT_FOR_PROMOTION)
+        return fetch_value(connection, COMMIT)
+
+    cluster = create_server(create_cluster, wal_retrieve_retry_interval="5ms")
+    connection = connect_to_instance(cluster, get_instances(cluster)[1])
+    query = "SHOW synchronous_standby_names"
+    standby_names = fetch_value(connection, query)
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(connection.close)
+        commit = cleanup.enter_context(ThreadPoolExecutor()).submit(commit_after_promotion)
+        cleanup.callback(abort_connection, connection)
+        first, second, lagging = crash_diverged_primary(cluster)
+        assert promote_standby(cluster, first) == second
+        hide_promotion(cluster, second)
+        read_log = watch_log(first)
+
+        first.start()
+
+        wait_until(lambda: read_log().count(DIVERGENCE_MESSAGE) > 1, f"{first} has streamed")
+        assert not wait([commit], timeout=5).done
+        for instance in (second, lagging):
+            find_patroni(instance).resume()
+        wait_until(commit.done, f"{lagging} has confirmed the commit")
+        assert commit.result()
+        wait_until(lambda: fetch_value(connection, query) == standby_names, "all standbys count")
 
 
 def require_confirmations(*instances):

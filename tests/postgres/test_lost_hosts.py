@@ -14,6 +14,7 @@ from tests.postgres.support import (
     connect_to_server,
     connect_to_tenant,
     fetch_value,
+    is_primary_instance,
     open_library_client,
     promote_standby,
 )
@@ -23,6 +24,7 @@ from tests.postgres.test_partitions import (
     partition_processes,
 )
 from tests.postgres.test_superseded_routes import start_with_packet_filter
+from tests.support.mounts import mount_file_system, run_program
 
 TIMEOUT_SECONDS = 120
 """Far below the 15 minutes for which Linux retransmits."""
@@ -72,3 +74,27 @@ async def test_library_block_on_a_paused_primary_fails_after_the_promotion(creat
         await asyncio.wait([statement], timeout=TIMEOUT_SECONDS)
         has_failed = statement.done() and statement.exception()
     assert has_failed
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="partition-3", raises=TimeoutError)
+def test_primary_whose_disk_hangs_is_replaced(create_cluster):
+    def has_new_primary():
+        return any(is_primary_instance(cluster, item) for item in standbys)
+
+    cluster = create_server(create_cluster)
+    instances = get_instances(cluster)
+    cluster.stop()
+    with contextlib.ExitStack() as cleanup:
+        for instance in instances:
+            image, directory = cluster.directory / f"{instance.name}.img", instance.data_directory
+            run_program("mkfs.ext4", "-q", "-d", directory, image, "1G")
+            cleanup.enter_context(mount_file_system(directory, "--options=loop", image))
+        cleanup.callback(cluster.stop)
+        create_tenant(cluster)
+        primary, *standbys = get_instances(cluster)
+
+        run_program("fsfreeze", "--freeze", primary.data_directory)
+
+        cleanup.callback(run_program, "fsfreeze", "--unfreeze", primary.data_directory)
+        wait_until(has_new_primary, "a standby is promoted", 60)

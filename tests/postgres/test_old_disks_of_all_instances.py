@@ -53,15 +53,18 @@ def test_old_disks_of_all_instances_are_quarantined(create_cluster, is_accepted)
         assert list_notes(cluster, tenant) == ["after", "before"]
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(reason="runbook-8: asynchronous standbys", raises=AssertionError)
-def test_old_disks_of_all_asynchronous_instances_are_quarantined(create_cluster):
+@pytest.mark.parametrize("replica_count", [2, 3])
+def test_old_disks_of_all_asynchronous_instances_are_quarantined(create_cluster, replica_count):
     def get_settled_state():
         server = cluster.get_servers()["db-0"]
         return server["state"] if server["healthy"] or server["state"] == "quarantined" else None
 
     cluster = create_postgres_cluster(
-        create_cluster, 1, {"replica_count": 2}, app_server_count=0, postgres=ASYNCHRONOUS
+        create_cluster,
+        1,
+        {"replica_count": replica_count},
+        app_server_count=0,
+        postgres=ASYNCHRONOUS,
     )
     old_snapshots = snapshot_instances(cluster)
     cluster.start()

@@ -19,7 +19,13 @@ from tests.postgres.replicated_server import (
     insert_row,
     watch_log,
 )
-from tests.postgres.support import connect_to_instance, fetch_value, wait_for_problem
+from tests.postgres.support import (
+    connect_to_instance,
+    create_postgres_cluster,
+    fetch_value,
+    get_standby_agent,
+    wait_for_problem,
+)
 
 OBSERVATION_SECONDS = 8
 """More than twice the watchdog's delay."""
@@ -105,3 +111,22 @@ def test_postmaster_without_a_supervisor_is_reported(create_cluster):
         )
         postmaster.terminate()
         wait_for_problem(cluster, "PostgreSQL is shutting down")
+
+
+def test_shutdown_does_not_wait_for_the_stream_of_a_paused_agent(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    (instance,) = get_instances(cluster)
+    get_standby_agent(cluster, "db-0").kill()
+    arguments = ("move", tenant, "--to=db-1", "--strategy=stream")
+    with cluster.pause_operation_at("postgres.after_first_round", *arguments):
+        with connect_to_instance(cluster, instance) as connection:
+            connection.execute("CREATE TABLE unconfirmed_wal ()")
+            postmaster = find_checkpointer(connection).parent()
+        read_log = watch_log(instance)
+
+        postmaster.send_signal(signal.SIGINT)
+
+        wait_until(lambda: "database system is shut down" in read_log(), "the shutdown has ended")
+    assert "replication timeout" not in read_log()
+    assert "abnormal" not in read_log()

@@ -67,9 +67,8 @@ def test_instance_with_the_old_address_is_promoted(fleet):
     wait_for_write(fleet)
 
 
-@pytest.mark.xfail(reason="ops-7")
 def test_instance_that_restarts_with_the_old_address_is_promoted(fleet):
-    """It forgets the address that the new instance announced until it was verified."""
+    """The new instance has announced its address only until it was verified."""
     fleet.erase_host("b")
     write_fleet_file(fleet, "adc")
     fleet.start_hosts("d")

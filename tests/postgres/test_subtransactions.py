@@ -4,6 +4,8 @@ import contextlib
 
 import pytest
 
+from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.postgres.stale_primary import STANDBY_TIMEOUT_SECONDS
 from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import add_external_server, run_external_server
 from tests.postgres.patroni import expire_leader_lock
@@ -16,8 +18,19 @@ from tests.postgres.replicated_server import (
     insert_row,
     watch_log,
 )
-from tests.postgres.support import connect_to_instance, fetch_value, is_primary_instance
-from tests.postgres.test_external_standbys import TENANT, count_rows, insert_replicated_row
+from tests.postgres.support import (
+    connect_to_instance,
+    fetch_value,
+    flip_wal_bit,
+    is_primary_instance,
+)
+from tests.postgres.test_external_standbys import (
+    TENANT,
+    count_rows,
+    insert_replicated_row,
+    kill_agents,
+    write_wal,
+)
 
 
 def overflow_subtransactions(batch, connect_primary, *connect_standbys):
@@ -79,3 +92,35 @@ def test_adopted_primary_opens_although_its_standby_needs_wal_first(create_clust
         standby.start()
 
         wait_until(lambda: count_rows(primary) == 1, "the primary is open")
+
+
+@pytest.mark.xfail(reason="pgcheck-4", raises=AssertionError)
+def test_standby_that_needs_wal_keeps_a_commit_that_its_primary_lacks(create_cluster):
+    with run_external_server() as (primary, standby):
+        primary.change_setting("synchronous_standby_names", "*")
+        cluster = add_external_server(create_cluster, [primary, standby])
+        cluster.run_json("tenant", "create", TENANT)
+        with contextlib.closing(primary.connect(TENANT)) as batch:
+            batch.execute("CREATE TABLE note (body text)")
+            overflow_subtransactions(batch, primary.connect, standby.connect)
+            kill_agents(cluster)  # No report covers the next commit.
+            insert_replicated_row(primary, standby, "<marker>")
+            standby.crash()
+            primary.crash()
+        flip_wal_bit(primary, "<marker>")
+        primary.start()
+        primary.change_setting("synchronous_commit", "local")
+        write_wal(primary, 100_000)
+        for process in cluster.get_processes(server="db-0"):
+            process.start()
+        wait_until(lambda: "Start that standby" in cluster.run_command("status").stdout, "it waits")
+
+        def is_overwritten():
+            segments = DataFiles(standby.data_directory).list_wal_segments()
+            return not any(b"<marker>" in path.read_bytes() for path in segments)
+
+        standby.start("--no-wait")
+
+        with contextlib.suppress(TimeoutError):
+            wait_until(is_overwritten, "the standby has streamed", 4 * STANDBY_TIMEOUT_SECONDS)
+        assert not is_overwritten()

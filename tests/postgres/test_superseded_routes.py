@@ -39,10 +39,7 @@ def start_with_packet_filter(cluster):
     return packet_filter
 
 
-@pytest.mark.parametrize(
-    "is_promotion_recorded",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="rotation-1"))],
-)
+@pytest.mark.parametrize("is_promotion_recorded", [True, False])
 @pytest.mark.usefixtures("network_namespace")
 def test_route_does_not_return_to_a_superseded_primary_when_its_successor_fails(
     create_cluster, is_promotion_recorded

@@ -6,6 +6,7 @@ import pytest
 
 from tenantshift.postgres.instance.control_file import read_control_fields
 from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.postgres.instance.offline_wal import OfflineWalReader
 from tenantshift.postgres.instance.wal_damage import find_wal_damage
 from tenantshift.postgres.instance.wal_positions import parse_lsn
 from tenantshift.postgres.programs import find_server_directory
@@ -56,6 +57,18 @@ def test_flipped_bit_in_the_last_page_is_found(crashed_primary):
     assert check_instance(instance) is None
     flip_wal_bit(instance, "<marker>")
     assert "checksum" in check_instance(instance)
+
+
+def test_preallocated_segments_are_no_damage(crashed_primary):
+    """pg_waldump takes the segment size from whichever file the directory lists first."""
+    instance, segment, _ = crashed_primary
+    for index in range(1, 200):
+        with segment.with_name(f"{int(segment.name, 16) + index:024X}").open("wb") as file:
+            file.truncate(segment.stat().st_size)
+    files, programs = DataFiles(instance.data_directory), find_server_directory(MAJOR_VERSION)
+
+    assert check_instance(instance) is None
+    assert OfflineWalReader(files, programs)._read_state()
 
 
 def test_old_primary_whose_flushed_wal_is_zeroed_to_its_end_is_cloned(create_cluster):

@@ -64,12 +64,14 @@ from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import (
     TRANSIENT_ERRORS,
     NotPrimaryError,
+    PrimaryUnreachableError,
     TenantshiftError,
     UnavailableError,
 )
 from tenantshift.protocol.membership import ServerAssignment
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.postgres import (
+    GetDatabaseDirectory,
     GetServerFacts,
     ServerFacts,
 )
@@ -117,6 +119,7 @@ class Agent:
         self._promotion = PromotionNotice()
         self._wal_saver = WalSaver()
         self._is_leading = self._is_peer_serving = self._is_peer_reachable = False
+        self._is_peer_current = False  # It serves the generation of `_known_position`.
         self._problem: str | None = None
         self._yielded_incarnation: int | None = None
 
@@ -217,6 +220,11 @@ class Agent:
     async def _handle_request(self, request: ServerRequest[Any]) -> Any:
         if self._primary is None and (reply := self._promotion.find_reply(request)):
             return reply
+        if isinstance(request, GetDatabaseDirectory) and not (
+            self._primary or self._is_peer_current
+        ):
+            # After `NotPrimaryError`, a sidecar may replace its later routes with the peer's.
+            raise PrimaryUnreachableError(f"{self._settings.name} reaches no current primary")
         primary = self._require_primary(request)
         if isinstance(request, ApplyBatch):
             self._get_resources().check_disk_space(0)
@@ -281,6 +289,8 @@ class Agent:
         self._is_peer_reachable = bool(statuses)
         self._require_incarnation(assignment.incarnation)
         self._known_position = max([self._known_position, *(s.committed for s in statuses)])
+        generations = {status.committed.generation for status in statuses if status.is_serving}
+        self._is_peer_current = self._known_position.generation in generations
         if self._is_peer_serving != any(status.is_serving for status in statuses):
             self._is_peer_serving = not self._is_peer_serving
             self._control_plane.report_change()

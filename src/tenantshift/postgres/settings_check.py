@@ -18,6 +18,8 @@ LAUNCHED_SETTING = "tenantshift.launched"
 """Set on the instances that `up` starts."""
 FENCED_TIMELINE_SETTING = "tenantshift.fenced_timeline"
 """Set by a supervisor before a promotion: no lease on this timeline is still usable."""
+COMPARED_TIMELINE_SETTING = "tenantshift.compared_timeline"
+"""Set before an asynchronous promotion: all instances have restarted, and none has later WAL."""
 ADMISSION_FILE_SETTING = "tenantshift.admission_file"
 """The path of a list of databases that `pg_hba.conf` includes. See `closed_databases.py`."""
 PATRONI_DYNAMIC_PARAMETERS = frozenset(

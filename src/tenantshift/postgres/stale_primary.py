@@ -21,7 +21,11 @@ from tenantshift.postgres.replication_block import set_replication_blocked
 from tenantshift.postgres.saved_wal import discard_segments, restore_segment
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
-from tenantshift.postgres.settings_check import FENCED_TIMELINE_SETTING, read_settings_manager
+from tenantshift.postgres.settings_check import (
+    COMPARED_TIMELINE_SETTING,
+    FENCED_TIMELINE_SETTING,
+    read_settings_manager,
+)
 from tenantshift.postgres.standby_comparison import (
     ComparisonResult,
     StandbyComparison,
@@ -135,10 +139,10 @@ class PrimaryCheck:
 
     async def _was_elected_by_quorum(self) -> bool:
         """Patroni promotes at each start. Unless that is forced, only old disks lose commits."""
-        query = "SELECT current_setting(%s, true), current_setting('synchronous_standby_names')"
-        ((approved, setting),) = await self._primary.fetch_rows(query, FENCED_TIMELINE_SETTING)
-        if not parse_synchronous_standbys(setting).quorum_size:
-            return False
+        standby_names = await self._primary.fetch_value("SHOW synchronous_standby_names")
+        is_synchronous = parse_synchronous_standbys(standby_names).quorum_size > 0
+        setting = FENCED_TIMELINE_SETTING if is_synchronous else COMPARED_TIMELINE_SETTING
+        approved = await self._primary.fetch_value("SELECT current_setting(%s, true)", setting)
         ancestors = await read_timeline_ends(self._primary, self._host.timeline)
         return bool(ancestors and approved == str(max(ancestors)))
 

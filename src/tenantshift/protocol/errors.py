@@ -83,6 +83,12 @@ class UnreachableError(UnavailableError):
     """The request was never sent, because no connection could be established."""
 
 
+class PrimaryUnreachableError(UnreachableError):
+    """This agent neither serves, nor reaches an agent that serves the latest known generation."""
+
+    code = "primary_unreachable"
+
+
 class OverloadedError(UnavailableError):
     """The request was refused to shed load. Repeating it at once would add to that load."""
 

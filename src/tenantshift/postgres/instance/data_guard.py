@@ -14,7 +14,6 @@ from tenantshift.postgres.instance.settings import CopySource, InstanceSettings,
 from tenantshift.postgres.instance.tablespace_stamps import TablespaceStamps, format_stamp_owner
 from tenantshift.postgres.instance.tablespaces import (
     get_stamp_file,
-    identify_directory,
     list_stamp_files,
 )
 from tenantshift.postgres.instance.wal_damage import find_wal_damage
@@ -75,7 +74,7 @@ class DataGuard:
             return False
         if not await self._check_tablespaces():
             return False
-        await self._remove_copied_stamps()
+        await asyncio.to_thread(self.files.tablespaces.remove_copied_stamps)
         self.files.remove_unused_histories()
         self.files.tablespaces.clear_marks()
         self.files.store_copy_source(None)
@@ -95,16 +94,10 @@ class DataGuard:
         self.is_damaged |= self.tablespace_problem is not None
         return self.tablespace_problem is None
 
-    async def _remove_copied_stamps(self) -> None:
-        """pg_rewind copies its source's stamps, which would prevent a later clone."""
-        directories = self.files.tablespaces.list_directories()
-        if not directories or not (self.files.pgdata / "backup_label").exists():
-            return
-        for peer, status in (await self._probe_peers()).items():
+    def _mark_copied_stamps(self, peers: PeerStatuses) -> None:
+        for peer, status in peers.items():
             owner = format_stamp_owner(peer.name, status.system_identifier)
-            for path in directories if status.tablespace_identities else []:
-                if identify_directory(path) not in status.tablespace_identities:
-                    get_stamp_file(path, owner).unlink(missing_ok=True)
+            self.files.tablespaces.mark_copied_stamps(owner, status.tablespace_identities)
 
     def _set_tablespace_problem(self, problem: str | None) -> None:
         if problem and problem != self.tablespace_problem:
@@ -146,6 +139,7 @@ class DataGuard:
                 refusal_count += 1
             elif self.check_follower(address, peers):
                 self.files.store_copy_source(find_copy_source(peers))
+                self._mark_copied_stamps(peers)
                 if paths := self.files.tablespaces.list_foreign_entries():
                     # pg_rewind would delete them. With the marker it fails, and a clone follows.
                     logger.warning("rewind_is_replaced_by_clone", foreign_path=str(paths[0]))

@@ -15,7 +15,7 @@ import psutil
 from tenantshift.postgres.instance.control_file import read_control_fields, run_program
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.settings import WalState
-from tenantshift.postgres.instance.wal_damage import find_wal_range
+from tenantshift.postgres.instance.wal_damage import find_wal_range, run_waldump
 from tenantshift.postgres.instance.wal_positions import format_lsn, parse_lsn, parse_upstream
 
 MIN_UNCHANGED_SECONDS = 3.0
@@ -71,9 +71,10 @@ class OfflineWalReader:
         with contextlib.suppress(FileNotFoundError, KeyError):  # They have changed meanwhile.
             control = read_control_fields(files.pgdata, programs)
             timeline, start_lsn, last_page_lsn = find_wal_range(files, control)
-            output = run_program(
-                *(programs / "pg_waldump", "--stats", f"--path={files.wal_directory}"),
-                *(f"--timeline={timeline}", f"--start={format_lsn(start_lsn)}"),
+            output = run_waldump(
+                files,
+                programs,
+                *("--stats", f"--timeline={timeline}", f"--start={format_lsn(start_lsn)}"),
                 f"--end={format_lsn(last_page_lsn + int(control['WAL block size']))}",
             ).stdout
             match = _STATISTICS_END.search(output)

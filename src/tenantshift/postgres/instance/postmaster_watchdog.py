@@ -7,17 +7,22 @@ evidence is the state of the process, because a probe's timeout also expires on 
 import asyncio
 import contextlib
 import enum
+import re
 import signal
 from pathlib import Path
 
 import psutil
 import structlog
 
+from tenantshift.protocol.postgres import SUPERUSER_ROLE
+
 POLL_INTERVAL_SECONDS = 0.5
 MIN_SAMPLE_COUNT = 6
 """Consecutive samples of one fault. Unlike a duration, it excludes a pause of the whole host."""
 
 _STOPPED_STATUSES = (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
+# A standby's WAL sender has "streaming" there, once it has sent anything.
+_CHANGE_STREAM_TITLE = re.compile(rf"walsender {SUPERUSER_ROLE} .*\) START_REPLICATION")
 
 logger = structlog.get_logger()
 
@@ -61,6 +66,7 @@ class PostmasterWatchdog:
             else:
                 # A smart shutdown becomes a fast one. A fast or immediate one ignores SIGINT.
                 postmaster.send_signal(signal.SIGINT)
+                _terminate_change_streams(postmaster)
 
     def _read_sample(self) -> tuple[psutil.Process, PostmasterFault] | None:
         # The file can be incomplete, and the PID is negative in single-user mode.
@@ -77,6 +83,14 @@ class PostmasterWatchdog:
             if postmaster.name() == "postgres" and psutil.Process() in postmaster.parents():
                 return postmaster, fault
         return None
+
+
+def _terminate_change_streams(postmaster: psutil.Process) -> None:
+    """A shutdown waits for each stream's agent, although it rolls that move back."""
+    for process in postmaster.children():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if _CHANGE_STREAM_TITLE.search(" ".join(process.cmdline())):
+                process.terminate()
 
 
 def _resume_process_tree(postmaster: psutil.Process) -> None:

@@ -70,6 +70,27 @@ def judge_promotion(
     return PromotionVerdict.UNDECIDED
 
 
+def has_final_position(status: InstanceStatus) -> bool:
+    return status.wal is not None and _has_read_local_wal(status.wal)
+
+
+def have_all_restarted(statuses: Collection[InstanceStatus]) -> bool:
+    return not any(status.wal and status.wal.is_verified for status in statuses)
+
+
+def is_full_restart(own: InstanceStatus, peers: Collection[InstanceStatus], count: int) -> bool:
+    """Return whether each of `count` instances has restarted with data, and has read its WAL.
+
+    Then only old disks explain a commit that the most advanced one lacks, also without a quorum.
+    """
+    statuses = [
+        status
+        for status in (own, *peers)
+        if status.system_identifier == own.system_identifier and has_final_position(status)
+    ]
+    return len(statuses) == count and have_all_restarted(statuses)
+
+
 def has_all_commits(
     source: InstanceStatus, timeline: int, peers: Collection[InstanceStatus], instance_count: int
 ) -> bool:

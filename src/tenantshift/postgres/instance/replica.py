@@ -19,9 +19,13 @@ from tenantshift.postgres.instance.patroni import Patroni
 from tenantshift.postgres.instance.promotion import (
     PromotionVerdict,
     count_synchronous_standbys,
+    has_final_position,
+    have_all_restarted,
+    is_full_restart,
     is_superseded,
     judge_promotion,
 )
+from tenantshift.postgres.instance.quorum_restriction import list_undiverged_names
 from tenantshift.postgres.instance.settings import (
     InstanceAddress,
     InstanceSettings,
@@ -32,7 +36,7 @@ from tenantshift.postgres.instance.settings import (
 from tenantshift.postgres.instance.unlogged_files import RESTORE_COMMAND
 from tenantshift.postgres.instance.wal_reader import WalReader
 from tenantshift.postgres.session import SqlError
-from tenantshift.postgres.settings_check import FENCED_TIMELINE_SETTING
+from tenantshift.postgres.settings_check import COMPARED_TIMELINE_SETTING, FENCED_TIMELINE_SETTING
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 
@@ -60,12 +64,14 @@ class PatroniReplica:
         guard: DataGuard,
         read_status: Callable[[], Awaitable[InstanceStatus]],
         probe_peers: Callable[[], Awaitable[PeerStatuses]],
+        standby_names: str,
     ) -> None:
         self._settings = settings
         self._patroni = patroni
         self._wal_reader = wal_reader
         self._admission = admission
         self._guard = guard
+        self._standby_names = standby_names
         self._is_asynchronous = settings.is_asynchronous
         self._read_status = read_status
         self._probe_peers = probe_peers
@@ -132,10 +138,39 @@ class PatroniReplica:
                 lease_start = get_time() if self._may_lack_commits(verdict) else position_since
                 lease_end = min(lease_end, lease_start + PRIMARY_LEASE_SECONDS)
                 standby_count = sum(not peer.may_be_primary for peer in peers.values())
-                if standby_count == len(self._settings.list_peers()) or get_time() > lease_end:
+                is_complete = standby_count == len(self._settings.list_peers())
+                if (is_complete and not self._awaits_starts(own, peers)) or get_time() > lease_end:
+                    await self._record_comparison(own, peers, verdict)
+                    await self._restrict_quorum(own, peers)
                     return await self._prepare_promotion(own, verdict)
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         return False
+
+    def _awaits_starts(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
+        """After a restart of all instances, an asynchronous promotion should compare them all."""
+        return (
+            self._is_asynchronous
+            and have_all_restarted([own, *peers.values()])
+            and any(
+                peer.system_identifier and not has_final_position(peer) for peer in peers.values()
+            )
+        )
+
+    async def _record_comparison(
+        self, own: InstanceStatus, peers: PeerStatuses, verdict: PromotionVerdict
+    ) -> None:
+        if self._is_asynchronous and own.wal:
+            is_compared = verdict is PromotionVerdict.APPROVED and is_full_restart(
+                own, peers.values(), len(self._settings.instances)
+            )
+            value = str(own.wal.timeline) if is_compared else "none"
+            await self._wal_reader.change_setting(COMPARED_TIMELINE_SETTING, value)
+
+    async def _restrict_quorum(self, own: InstanceStatus, peers: PeerStatuses) -> None:
+        address = self._settings.get_own_address().sql_address
+        names = list_undiverged_names(own.wal, address, peers) if own.wal else []
+        is_needed = len(names) < len(self._settings.list_peers()) and not own.is_only_copy
+        await self._wal_reader.restrict_quorum(self._standby_names, names if is_needed else None)
 
     def _log_absent_peers(self, peers: PeerStatuses) -> None:
         names = [

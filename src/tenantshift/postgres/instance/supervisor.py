@@ -23,12 +23,12 @@ from tenantshift.postgres.instance.patroni import Patroni
 from tenantshift.postgres.instance.pid_file import replace_stale_pid
 from tenantshift.postgres.instance.postmaster_watchdog import PostmasterWatchdog
 from tenantshift.postgres.instance.promotion import has_all_commits
+from tenantshift.postgres.instance.replacements import PeerReplacements
 from tenantshift.postgres.instance.replica import FORCE_FILE_NAME, PatroniReplica
 from tenantshift.postgres.instance.settings import (
     ChooseEndedIncarnation,
     CopySource,
     Installation,
-    InstanceAddress,
     InstanceSettings,
     InstanceStatus,
     PeerStatuses,
@@ -71,7 +71,7 @@ class Supervisor:
         self._guard: DataGuard | None = None
         self._needs_clone = False
         self._was_verified = False
-        self._replacements: dict[str, InstanceAddress] = {}  # by name
+        self._replacements = PeerReplacements(directory.path, settings.instances)
         self._needs_crash_recovery = False
         (directory.path / FORCE_FILE_NAME).unlink(missing_ok=True)
         self._eraser = DataEraser(directory.path)
@@ -94,8 +94,8 @@ class Supervisor:
             raise UnavailableError(problem)
 
     async def report_status(self, request: ProbeInstance) -> InstanceStatus:
-        if request.sender and request.sender not in self._settings.instances:
-            self._replacements[request.sender.name] = request.sender
+        if request.sender:
+            self._replacements.add_address(request.sender)
         return await self._read_status()
 
     async def _read_status(self) -> InstanceStatus:
@@ -293,6 +293,7 @@ class Supervisor:
             self._guard,
             self._read_status,
             self._probe_peers,
+            parameters.get("synchronous_standby_names", ""),
         )
         async with (
             self._stamp_tablespaces(stamps),
@@ -402,10 +403,7 @@ class Supervisor:
     async def _probe_peers(self) -> PeerStatuses:
         """Return one status for each name. A replacement counts if the known address is silent."""
         peers, network = self._settings.list_peers(), self._context.environment.network
-        peers = [
-            *(self._replacements[p.name] for p in peers if p.name in self._replacements),
-            *peers,
-        ]
+        peers = [*self._replacements.list_addresses(peers), *peers]
         request = ProbeInstance(None if self._was_verified else self._settings.get_own_address())
         replies = await asyncio.gather(
             *(network.call(p.rpc_address, request, PROBE_TIMEOUT_SECONDS) for p in peers),

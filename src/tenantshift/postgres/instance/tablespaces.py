@@ -37,12 +37,22 @@ def _is_staged(link: Path) -> bool:
     return link.resolve().name.startswith(_STAGING_PREFIX)
 
 
+def _read_paths(record: Path) -> list[Path]:
+    return [*map(Path, json.loads(record.read_text()))] if record.exists() else []
+
+
+def _add_paths(record: Path, paths: Iterable[Path]) -> None:
+    if marked := {*paths, *_read_paths(record)}:
+        write_service_file(record, json.dumps(sorted(map(str, marked))))
+
+
 class TablespaceDirectories:
     """`directory` contains the data directory. Other clusters can use the same locations."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._record = directory / "erasable-tablespaces.json"
+        self._copied_stamps_record = directory / "copied-stamps.json"
 
     def _list_all_links(self) -> list[Path]:
         return sorted(filter(Path.is_symlink, self._directory.glob("pgdata/pg_tblspc/*")))
@@ -94,12 +104,24 @@ class TablespaceDirectories:
             shutil.rmtree(staging, ignore_errors=True)
 
     def list_erasable(self) -> list[Path]:
-        return [*map(Path, json.loads(self._record.read_text()))] if self._record.exists() else []
+        return _read_paths(self._record)
 
     def mark_erasable(self, paths: Iterable[Path]) -> None:
         """They are erased once the data directory is empty, unless `clear_marks` precedes that."""
-        if marked := {*paths, *self.list_erasable()}:
-            write_service_file(self._record, json.dumps(sorted(map(str, marked))))
+        _add_paths(self._record, paths)
+
+    def mark_copied_stamps(self, owner: str, used_identities: Collection[str]) -> None:
+        """Call this before pg_rewind copies the stamps of `owner`, which would prevent a clone."""
+        directories = self.list_directories() if used_identities else []
+        unused = (path for path in directories if identify_directory(path) not in used_identities)
+        _add_paths(self._copied_stamps_record, (get_stamp_file(path, owner) for path in unused))
+
+    def remove_copied_stamps(self) -> None:
+        for path in _read_paths(self._copied_stamps_record):
+            if path in (item for d in self.list_directories() for item in list_stamp_files(d)):
+                path.unlink()
+                sync_directory(path.parent)
+        self._copied_stamps_record.unlink(missing_ok=True)
 
     def clear_marks(self) -> None:
         if self._record.exists():

@@ -7,6 +7,9 @@ would undo those, and they would take effect when a new timeline reuses their tr
 import os
 import re
 import struct
+import subprocess
+import tempfile
+from functools import partial
 from pathlib import Path
 
 from tenantshift.postgres.instance.control_file import run_program
@@ -21,6 +24,23 @@ _INVALID_RECORD = re.compile(
 )
 
 
+def run_waldump(files: DataFiles, programs: Path, *flags: str) -> subprocess.CompletedProcess[str]:
+    """pg_waldump fails if the first file that it lists is preallocated, so hide those."""
+    segments = files.list_wal_segments()
+    written = list(filter(_has_header, segments))
+    if written == segments:
+        return run_program(programs / "pg_waldump", f"--path={files.wal_directory}", *flags)
+    with tempfile.TemporaryDirectory(prefix="tenantshift-wal-") as directory:
+        for path in written:
+            Path(directory, path.name).symlink_to(path.absolute())
+        return run_program(programs / "pg_waldump", f"--path={directory}", *flags)
+
+
+def _has_header(segment: Path) -> bool:
+    with segment.open("rb") as file:
+        return any(file.read(_MAX_PAGE_HEADER_BYTES))
+
+
 def find_wal_damage(files: DataFiles, programs: Path, control: dict[str, str]) -> str | None:
     """Return pg_waldump's error, if any. A standby has a minimum recovery point instead."""
     is_backup = (files.pgdata / "backup_label").exists()
@@ -28,10 +48,10 @@ def find_wal_damage(files: DataFiles, programs: Path, control: dict[str, str]) -
         return None
     timeline, start_lsn, end_lsn = find_wal_range(files, control)
     segment_size = int(control["Bytes per WAL segment"])
-    argv = programs / "pg_waldump", "--quiet", f"--path={files.wal_directory}", f"-t{timeline}"
+    read_wal = partial(run_waldump, files, programs, "--quiet", f"-t{timeline}")
     # The last page normally ends with zeros, or with a record whose next page is missing.
     tail_lsn = max(start_lsn, end_lsn - end_lsn % segment_size)
-    tail = run_program(*argv, f"--start={format_lsn(tail_lsn)}")
+    tail = read_wal(f"--start={format_lsn(tail_lsn)}")
     if _INVALID_RECORD.search(tail.stderr):
         return tail.stderr.strip()
     # Zeros look like WAL that was never written. A flush at a page's start can split a record.
@@ -40,10 +60,11 @@ def find_wal_damage(files: DataFiles, programs: Path, control: dict[str, str]) -
         end_lsn = max(end_lsn, flush_lsn)
     if end_lsn <= start_lsn:
         return None
-    result = run_program(*argv, f"--start={format_lsn(start_lsn)}", f"--end={format_lsn(end_lsn)}")
+    start_flag = f"--start={format_lsn(start_lsn)}"
+    result = read_wal(start_flag, f"--end={format_lsn(end_lsn)}")
     if result.returncode and "could not find a valid record" in result.stderr:
         # That includes a valid first record which ends after `end_lsn`.
-        result = run_program(*result.args[:-1], "--limit=1")
+        result = read_wal(start_flag, "--limit=1")
     return result.stderr.strip() if result.returncode > 0 else None
 
 

@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import os
 import signal
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Collection
 from datetime import datetime
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from tenantshift.postgres.hosts import close_after_timeout
+from tenantshift.postgres.instance.quorum_restriction import end_restriction, restrict_quorum
 from tenantshift.postgres.instance.settings import WalState
 from tenantshift.postgres.instance.wal_positions import (
     format_lsn,
@@ -30,12 +31,13 @@ _STATE_QUERY = """
 SELECT pg_postmaster_start_time(), NOT pg_is_in_recovery(), current_setting('primary_conninfo'),
     sender_host || ':' || sender_port, coalesce(status = 'streaming', false), EXISTS (
         SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
-        AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')), pid
+        AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')), pid,
+    current_setting('synchronous_standby_names')
 FROM (SELECT) one_row LEFT JOIN pg_stat_wal_receiver ON true
 """
 _PRIMARY_POSITION_QUERY = f"""
-SELECT left(pg_walfile_name(lsn), 8), lsn::text, (
-    SELECT max(flush_lsn)::text FROM pg_stat_get_wal_senders() w
+SELECT left(pg_walfile_name(lsn), 8), lsn::text, ARRAY(
+    SELECT flush_lsn::text FROM pg_stat_get_wal_senders() w
     WHERE {STREAMING_STANDBY_CONDITION})
 FROM pg_current_wal_flush_lsn() lsn
 """
@@ -127,6 +129,10 @@ class WalReader:
             return True
         return False
 
+    async def restrict_quorum(self, configured: str, names: Collection[str] | None) -> None:
+        async with self._open_session(self._sql_address) as session:
+            await restrict_quorum(session, configured, names)
+
     async def identify_system(self, sql_address: str) -> tuple[int, str]:
         """Return the timeline and the end of the WAL. No SQL function has them on a standby."""
         async with self._open_session(sql_address, replication="true") as session:
@@ -199,7 +205,7 @@ class WalReader:
 
     async def _query_state(self, session: SqlSession) -> WalState:
         """The position is read last, so it is final if the standby was already detached."""
-        (row,) = await session.fetch_rows(_STATE_QUERY)
+        ((*row, standby_names),) = await session.fetch_rows(_STATE_QUERY)
         start_time, is_primary, conninfo, sender, is_streaming, is_waiting_for_wal, pid = row
         if start_time != self._start_time:
             self._start_time, self._is_verified, self._verification_target = start_time, False, None
@@ -207,10 +213,12 @@ class WalReader:
         if is_primary:
             if not self._first_primary_lsn:
                 await session.execute(LEAVE_FORK_SEGMENT)
-            ((timeline, text, follower_lsn),) = await session.fetch_rows(_PRIMARY_POSITION_QUERY)
+            ((timeline, text, follower_lsns),) = await session.fetch_rows(_PRIMARY_POSITION_QUERY)
             lsn = parse_lsn(text)
             self._first_primary_lsn = self._first_primary_lsn or lsn
-            self._has_had_follower |= parse_lsn(follower_lsn or "0/0") >= self._first_primary_lsn
+            follower_count = sum(parse_lsn(t) >= self._first_primary_lsn for t in follower_lsns)
+            self._has_had_follower |= follower_count > 0
+            await end_restriction(session, standby_names, follower_count)
             return WalState(
                 is_primary=True,
                 timeline=int(timeline, 16),
@@ -218,6 +226,8 @@ class WalReader:
                 replay_lsn=lsn,
                 has_had_follower=self._has_had_follower,
             )
+        if is_streaming:
+            await end_restriction(session, standby_names, None)
         replay_lsn = await session.fetch_value("SELECT pg_last_wal_replay_lsn()::text")
         rows = await session.fetch_rows(_RECEIVER_POSITION_QUERY)
         timeline, flush_lsn = rows[0] if rows else await self.identify_system(self._sql_address)
