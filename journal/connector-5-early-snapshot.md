@@ -5,9 +5,9 @@
 
 **Cause.** The library took the cutover's advisory lock with a query after `BEGIN`, and a transaction's first query takes its snapshot.
 
-**Fix.** It takes that lock for the session before `BEGIN`, and releases it after the block. If the release fails, it closes the
-connection and keeps the block's outcome. No statement takes a transaction's advisory lock without a snapshot.
+**Fix.** No statement takes a transaction's advisory lock without a snapshot. The library takes it for the session, and runs `COMMIT AND CHAIN`.
+At the end of the block, it hands the lock to the transaction. A first attempt caused [grants-3](grants-3-idle-cutover-lock.md).
 
-**Cost.** One more round trip for each block.
+**Cost.** One more round trip for a block that fails.
 
 **Test.** `test_first_query_of_a_block_takes_its_snapshot` in tests/postgres/test_transactions.py.

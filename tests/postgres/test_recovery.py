@@ -13,6 +13,7 @@ from tests.postgres.support import (
     connect_to_server,
     create_postgres_cluster,
     fetch_value,
+    get_standby_agent,
     list_databases,
 )
 from tests.postgres.writers import check_writers
@@ -78,12 +79,15 @@ def test_restored_backup_is_quarantined(cluster):
 
 def test_retired_copy_is_revived_when_the_target_is_lost(cluster):
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    standby_agent = get_standby_agent(cluster, "db-0")
+    standby_agent.kill()  # It would replace the paused agent, and activate the target.
     with check_writers(cluster, tenant):
         with cluster.pause_operation_at(
             "server.after_handoff_committed", "move", tenant, "--to=db-1"
         ):
             for process in cluster.get_processes(server="db-1"):
                 process.kill()
+        standby_agent.start()
         wait_until(
             lambda: cluster.run_command("server", "declare-lost", "db-1", "--yes").returncode == 0,
             "db-1 is declared lost",

@@ -326,11 +326,12 @@ async def test_first_query_of_a_block_takes_its_snapshot(cluster, tenant, isolat
         open_library_client(cluster) as client,
         client.begin_transaction(tenant, isolation_level=isolation_level) as connection,
     ):
-        await connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        if isolation_level is None:
+            await connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
         with connect_to_source(cluster, tenant) as writer:
-            writer.execute(INSERT)
-        await connection.execute("LOCK TABLE note")
-        assert (await connection.execute("TABLE note")).rowcount == 1
+            for _ in range(2):
+                writer.execute(INSERT)
+                assert (await connection.execute("TABLE note")).rowcount == 1
 
 
 @pytest.mark.parametrize("statement", [INSERT, "SELECT 1 / 0", "SELECT pg_advisory_unlock_all()"])
@@ -341,3 +342,33 @@ async def test_block_that_has_ended_does_not_hold_up_a_cutover(cluster, tenant, 
                 await connection.execute(statement)
         with connect_to_source(cluster, tenant) as other:
             assert fetch_value(other, f"SELECT pg_try_advisory_lock({CUTOVER_LOCK_KEY})")
+
+
+@pytest.mark.parametrize("statement", [INSERT, "SELECT 1 / 0"])
+async def test_client_holds_the_cutover_lock_only_in_a_transaction(cluster, tenant, statement):
+    """A client can be paused in any iteration of its event loop. No timeout ends an idle one."""
+    query = f"""
+        SELECT state FROM pg_stat_activity JOIN pg_locks USING (pid)
+        WHERE datname = %s AND locktype = 'advisory' AND objid = {CUTOVER_LOCK_KEY & 0xFFFFFFFF}
+    """
+    states = set()
+
+    async def run_block(client):
+        with contextlib.suppress(psycopg.errors.DivisionByZero):
+            async with client.begin_transaction(tenant) as connection:
+                await asyncio.sleep(0)
+                await connection.execute(statement)
+
+    with connect_to_server(cluster, "db-0") as monitor:
+        async with open_library_client(cluster) as client:
+            for _ in range(20):
+                block = asyncio.create_task(run_block(client))
+                while not block.done():
+                    # One query reads the two views at different times.
+                    samples = [{*monitor.execute(query, [tenant])} for _ in range(2)]
+                    states |= samples[0] & samples[1]
+                    await asyncio.sleep(0)
+                await block
+
+    assert ("idle in transaction",) in states
+    assert ("idle",) not in states

@@ -21,6 +21,8 @@ POLL_INTERVAL_SECONDS = 0.02
 TERMINATE_TIMEOUT_SECONDS = 15
 KILL_TIMEOUT_SECONDS = 60
 _NAME_FLAG = "--name="
+# psutil raises the second if a missing /proc/PID/stat exists again when it checks.
+_EXIT_ERRORS = (psutil.NoSuchProcess, FileNotFoundError)
 
 
 def find_processes(state: StateDirectory) -> dict[str, psutil.Process]:
@@ -84,7 +86,7 @@ def is_process_running(process: psutil.Process) -> bool:
         return process.is_running() and (
             process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
         )
-    except psutil.NoSuchProcess:
+    except _EXIT_ERRORS:
         return False
 
 
@@ -93,7 +95,7 @@ def stop_processes(processes: Iterable[psutil.Process]) -> None:
     parents = list(processes)
     tree = list(parents)
     for parent in parents:
-        with contextlib.suppress(psutil.NoSuchProcess):
+        with contextlib.suppress(*_EXIT_ERRORS):
             tree += parent.children(recursive=True)
     _send_signal(parents, signal.SIGTERM)
     _send_signal(tree, signal.SIGCONT)
@@ -106,9 +108,10 @@ def stop_processes(processes: Iterable[psutil.Process]) -> None:
 
 def _send_signal(processes: list[psutil.Process], signal_number: signal.Signals) -> None:
     # Once psutil has seen a process exit, `send_signal` no longer checks for a reused PID.
-    for process in filter(psutil.Process.is_running, processes):
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.send_signal(signal_number)
+    for process in processes:
+        with contextlib.suppress(*_EXIT_ERRORS):
+            if process.is_running():
+                process.send_signal(signal_number)
 
 
 def _wait_for_exit(processes: list[psutil.Process], timeout_seconds: float) -> list[psutil.Process]:

@@ -22,38 +22,37 @@ from tenantshift.runtime.libpq import (
     abort_after_timeout,
     abort_connection,
     describe_error,
-    read_result,
     require_replication,
-    send_query,
 )
 
 DEFAULT_TIMEOUT_SECONDS = 15.0
-UNLOCK_TIMEOUT_SECONDS = 2.0
 
 # The last column is whether the session has kept the lock by which `tenant release` finds it:
-# an earlier block may have unlocked it.
+# an earlier block may have unlocked it. The chained transaction has no snapshot yet.
 _LOCK_STATEMENT = f"""
 SELECT pg_catalog.pg_advisory_lock_shared({CUTOVER_LOCK_KEY}),
     pg_catalog.current_setting('client_min_messages'),
     pg_catalog.pg_advisory_xact_lock_shared({ROUTER_LOCK_KEY}),
     CASE WHEN pg_catalog.pg_advisory_unlock_shared({ROUTER_LOCK_KEY})
-    THEN pg_catalog.pg_try_advisory_lock_shared({ROUTER_LOCK_KEY}) END
+    THEN pg_catalog.pg_try_advisory_lock_shared({ROUTER_LOCK_KEY}) END;
+COMMIT AND CHAIN
 """
-_UNLOCK_STATEMENT = f"SELECT pg_catalog.pg_advisory_unlock_shared({CUTOVER_LOCK_KEY})"
+_UNLOCK_STATEMENT = f"""
+SELECT pg_catalog.pg_try_advisory_xact_lock_shared({CUTOVER_LOCK_KEY}),
+    pg_catalog.pg_advisory_unlock_shared({CUTOVER_LOCK_KEY})
+"""
 # The commit of a transaction that has an ID can still skip the standbys, if it wrote no WAL.
 _LAST_STATEMENTS = (
-    f"SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NULL; {CONFIRM_PRIMARY}"
+    f"SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NULL; {CONFIRM_PRIMARY};"
+    + _UNLOCK_STATEMENT
 )
 
 
-async def _release_cutover_lock(connection: Connection) -> None:
-    """A failure closes `connection`, and does not change the outcome of its block."""
+async def _roll_back_and_unlock(connection: Connection) -> None:
+    """In one round trip, because no timeout would end an idle session with the cutover's lock."""
     with contextlib.suppress(psycopg.Error), contextlib.ExitStack() as cleanup:
-        cleanup.callback(connection.pgconn.finish)
-        with abort_after_timeout(connection, UNLOCK_TIMEOUT_SECONDS):
-            await send_query(connection, _UNLOCK_STATEMENT.encode())
-            while await read_result(connection) is not None:
-                pass
+        cleanup.callback(abort_connection, connection)
+        await connection.execute(f"ROLLBACK; BEGIN; {_UNLOCK_STATEMENT}", prepare=False)
         cleanup.pop_all()
 
 
@@ -66,6 +65,8 @@ async def _run_confirmed_transaction(connection: Connection) -> AsyncIterator[No
     with require_replication(connection), contextlib.ExitStack() as timeout:
         async with contextlib.AsyncExitStack() as transaction:
             await transaction.enter_async_context(connection.transaction())
+            rollback = await transaction.enter_async_context(contextlib.AsyncExitStack())
+            rollback.push_async_callback(_roll_back_and_unlock, connection)
             yield
             _check_can_commit(connection)
             # An abandoned `cursor.stream` is still active. Its cancellation fails this statement.
@@ -73,6 +74,9 @@ async def _run_confirmed_transaction(connection: Connection) -> AsyncIterator[No
                 cursor = await connection.execute(_LAST_STATEMENTS, prepare=False)
                 if cursor.rowcount:
                     timeout.enter_context(abort_after_timeout(connection, DEFAULT_TIMEOUT_SECONDS))
+            else:
+                await connection.execute(_UNLOCK_STATEMENT, prepare=False)
+            rollback.pop_all()
             await _commit_transaction(connection, transaction.pop_all())
 
 
@@ -151,13 +155,11 @@ class PostgresClient:
                 await connection.set_isolation_level(isolation_level)
                 with abort_after_timeout(connection, timeout_seconds):
                     await confirm_primary(connection)
-                    # Before BEGIN, because a transaction's first query takes its snapshot.
-                    attempt.push_async_callback(_release_cutover_lock, connection)
-                    result = (await connection.execute(_LOCK_STATEMENT)).pgresult
+                    await attempt.enter_async_context(_run_confirmed_transaction(connection))
+                    result = (await connection.execute(_LOCK_STATEMENT, prepare=False)).pgresult
                     if result is None or result.get_value(0, 3) is None:
                         await connection.close()
                         raise UnavailableError(f"a session of tenant {tenant} has lost its lock")
-                    await attempt.enter_async_context(_run_confirmed_transaction(connection))
                     if result.get_value(0, 1) == b"error":  # `require_replication` needs warnings.
                         await connection.execute("SET LOCAL client_min_messages = warning")
                 stack.push_async_exit(attempt.pop_all())
