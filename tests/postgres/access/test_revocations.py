@@ -169,6 +169,26 @@ def test_revoked_login_blocks_the_first_move(cluster, tenant, has_connected, rev
             tenant.execute(server, f"DROP ROLE IF EXISTS {role}")
 
 
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_login_that_becomes_another_tenants_owner_blocks_no_move(cluster, tenant, is_suspended):
+    def wait_for_removal():
+        wait_until(lambda: not tenant.execute(SOURCE, PUBLIC_LOGIN_QUERY), "the agent notices")
+
+    role = f"{tenant.name}_analyst"
+    tenant.execute(SOURCE, f"CREATE ROLE {role} {LOGIN}")
+    AdoptedTenant(cluster).move()
+    if is_suspended:
+        tenant.execute(SOURCE, f"ALTER ROLE {role} NOLOGIN")
+        wait_for_removal()
+        tenant.execute(SOURCE, f"ALTER ROLE {role} LOGIN")
+    other = AdoptedTenant(cluster, owner=role)
+    wait_for_removal()
+    other.move()
+    wait_until(lambda: "_analyst" not in tenant.list_login_roles(SOURCE), "the role is disabled")
+
+    tenant.move()
+
+
 def test_revocation_of_a_login_that_no_move_has_carried_blocks_a_move(create_cluster):
     cluster = create_postgres_cluster(create_cluster, app_server_count=0, orchestrator_count=1)
     tenant = AdoptedTenant(cluster)

@@ -186,6 +186,8 @@ def test_common_member_does_not_merge_the_groups_of_two_customers(cluster, tenan
         tenant.execute(server, f"CREATE ROLE {group}; CREATE ROLE {{0}}_support IN ROLE {group}")
         with customer.connect() as connection:
             connection.execute(f"GRANT INSERT ON note TO {group}")
+        tenant.execute(server, f"CREATE ROLE {{0}}_parent ROLE {group}")
+        tenant.execute(server, "GRANT CONNECT ON DATABASE postgres TO {0}_parent")
     member = tenant if member_server == SOURCE else other
     member.execute(member_server, f"CREATE ROLE {{0}}_team IN ROLE {group} ROLE {{0}}")
 
@@ -196,6 +198,17 @@ def test_common_member_does_not_merge_the_groups_of_two_customers(cluster, tenan
 
     cluster.run_json("tenant", "roles", tenant.name, f"--exclude={group}")
     tenant.move()
+
+
+def test_group_of_two_tenants_stays_shared_after_one_has_left(cluster, tenant):
+    group = f"{tenant.name}_staff"
+    tenant.execute(SOURCE, f"CREATE ROLE {group}; CREATE ROLE {{0}}_support IN ROLE {group}")
+    for customer in (tenant, AdoptedTenant(cluster)):
+        customer.execute(SOURCE, f"GRANT CREATE ON DATABASE {{0}} TO {group}")
+    tenant.move()
+    tenant.execute(TARGET, f"CREATE ROLE {{0}}_new {LOGIN} IN ROLE {group}")
+    cluster.assert_converged()
+    tenant.move(SOURCE)
 
 
 def test_group_of_all_customers_blocks_no_move(cluster, tenant):

@@ -27,11 +27,18 @@ async def _read_tenant(server: PostgresServer, database: str) -> str:
     return next(iter(await server.fetch_column(_TENANT_QUERY, database)), "")
 
 
+async def _find_direct_uses(
+    server: PostgresServer, groups: list[str], ignored_databases: list[str]
+) -> dict[str, str]:
+    ignored_databases = [*ignored_databases, server.maintenance_database, "postgres", "template1"]
+    return await find_using_databases(server, groups, ignored_databases, includes_groups=False)
+
+
 async def _select_unshared_groups(
     server: PostgresServer, groups: list[str], tenants: set[str], databases: list[str]
 ) -> list[str]:
     """Return the `groups` that only `databases` use, and with which only `tenants` have left."""
-    used = await find_using_databases(server, groups, databases)
+    used = await _find_direct_uses(server, groups, databases)
     departed = await read_departed_tenants(server, groups)
     return [g for g in groups if g not in used and tenants.issuperset(departed.get(g, []))]
 
@@ -75,8 +82,8 @@ async def refuse_merged_groups(target: PostgresServer, required: DatabaseRoles) 
     if not groups:
         return
     copies = await target.fetch_column(_COPIES_QUERY, tenant)
-    for group, database in sorted((await find_using_databases(target, groups, copies)).items()):
-        tenants = {tenant, await _read_tenant(target, database)}
+    for group, database in sorted((await _find_direct_uses(target, groups, copies)).items()):
+        tenants = {await _read_tenant(target, database)}
         if not await _select_unshared_groups(target, [group], tenants, [*copies, database]):
             continue
         for name in await _list_unmatched_logins(target, required, group):

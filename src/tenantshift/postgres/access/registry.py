@@ -294,6 +294,8 @@ class RoleRegistry:
             await server.execute(role_sql.build_tracking_statement(required.privileged_names))
         reserved_names = self._reserved_names.pop(copy, set())
         names = {role.name for role in required.roles if role.kind is RoleKind.TENANT}
+        if was_active:
+            await role_history.forget_undone_revocations(server, list(names))
         entry = self._ledger.state.copies.get(copy)
         if entry and entry.move:
             await departures.record_move(server, copy.tenant, names | reserved_names)

@@ -84,22 +84,29 @@ FROM pg_database, unnest(%s::name[], %s::text[]) entries(name, digest) WHERE dat
 ON CONFLICT (database_oid, role_name, digest) DO UPDATE SET is_revoked = excluded.is_revoked
 RETURNING 1
 """
-# An operator drops the role of a departed tenant without revoking it on that tenant's server.
-_HAS_DEPARTED = """EXISTS (
-    SELECT FROM tenantshift.departed_tenants JOIN pg_authid ON oid = role_oid
-    WHERE rolname = role_name)"""
+# An operator drops a tenant's role without revoking it on another server that has the tenant.
+_IS_TENANT_ROLE = """EXISTS (
+    SELECT FROM pg_authid r WHERE rolname = role_name AND (
+        EXISTS (SELECT FROM tenantshift.departed_tenants WHERE role_oid = r.oid)
+        OR EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = r.oid)
+        OR r.oid IN (SELECT datdba FROM pg_database)))"""
+_FORGET_REVOCATIONS_QUERY = f"""
+DELETE FROM tenantshift.role_history USING pg_authid
+WHERE rolname = role_name AND rolname = ANY(%s::name[]) AND digest = '{ANY_DIGEST}'
+    AND {_CAN_LOG_IN} RETURNING 1
+"""
 _RECORD_PUBLIC_LOGINS_QUERY = f"""
 INSERT INTO tenantshift.public_logins
 SELECT role_name FROM unnest(%s::name[]) role_name JOIN pg_authid ON rolname = role_name
-WHERE {_CAN_LOG_IN} AND NOT {_HAS_DEPARTED} ORDER BY 1 ON CONFLICT DO NOTHING RETURNING 1
+WHERE {_CAN_LOG_IN} AND NOT {_IS_TENANT_ROLE} ORDER BY 1 ON CONFLICT DO NOTHING RETURNING 1
 """
 _RECORD_REVOCATIONS_STATEMENT = f"""
 WITH removed AS (
-    DELETE FROM tenantshift.public_logins WHERE {_IS_REVOKED_NAME} OR {_HAS_DEPARTED}
+    DELETE FROM tenantshift.public_logins WHERE {_IS_REVOKED_NAME} OR {_IS_TENANT_ROLE}
     RETURNING role_name)
 INSERT INTO tenantshift.role_history
 SELECT oid, role_name, '{ANY_DIGEST}', true FROM removed, pg_database
-WHERE NOT ({_HAS_DEPARTED} OR starts_with(datname, '{TEMPLATE_PREFIX}'))
+WHERE NOT ({_IS_TENANT_ROLE} OR starts_with(datname, '{TEMPLATE_PREFIX}'))
 ORDER BY 1, 2 ON CONFLICT DO NOTHING
 """
 _REVOKED_LOGINS_QUERY = f"""
@@ -151,6 +158,11 @@ async def record_public_logins(server: PostgresServer, names: list[str]) -> None
 
 async def record_revocations(server: PostgresServer) -> None:
     await server.execute(_RECORD_REVOCATIONS_STATEMENT)
+
+
+async def forget_undone_revocations(server: PostgresServer, names: list[str]) -> None:
+    """Call this when the roles `names` leave with a tenant, after which none can log in here."""
+    await server.fetch_rows(_FORGET_REVOCATIONS_QUERY, names)
 
 
 async def list_other_roles(

@@ -11,7 +11,7 @@ WITH RECURSIVE databases AS MATERIALIZED (
     WHERE datname <> ALL(%s::name[]) AND NOT starts_with(datname, '{TEMPLATE_PREFIX}')),
 groups(name, oid) AS (
     SELECT rolname, oid FROM pg_authid WHERE rolname = ANY(%s::name[])
-    UNION SELECT name, roleid FROM pg_auth_members JOIN groups ON member = groups.oid)
+    UNION SELECT name, roleid FROM pg_auth_members JOIN groups ON member = groups.oid WHERE %s)
 SELECT name, min(datname::text) FROM groups, LATERAL (
     SELECT oid FROM (
         SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END FROM pg_shdepend
@@ -24,8 +24,11 @@ JOIN databases ON databases.oid = used.oid GROUP BY name
 
 
 async def find_using_databases(
-    server: PostgresServer, names: Collection[str], ignored_databases: Collection[str] = ()
+    server: PostgresServer,
+    names: Collection[str],
+    ignored_databases: Collection[str] = (),
+    includes_groups: bool = True,
 ) -> dict[str, str]:
     """Return a database that uses each of `names`, where there is one."""
-    query = _USING_DATABASES_QUERY
-    return dict(await server.fetch_rows(query, list(ignored_databases), list(names)))
+    arguments = list(ignored_databases), list(names), includes_groups
+    return dict(await server.fetch_rows(_USING_DATABASES_QUERY, *arguments))
