@@ -4,7 +4,7 @@
 
 **Cause.** A stored array or row contains the OID of its type, so the target renumbered no type if any such value existed.
 
-**Fix.** It first empties every table, and deletes the statistics and the defaults of added columns. The first round replaces those
+**Fix.** It first empties each table that stores such a type, and deletes the statistics and the defaults of added columns. The first round replaces those
 rows anyway. Indexes with expressions are suspended before `TRUNCATE`, which would evaluate them.
 
 **Cost.** One more `TRUNCATE` for each table that an extension fills, if the tenant has its own types.

@@ -136,3 +136,15 @@ def test_index_that_computes_the_name_of_an_unreproducible_setting_keeps_its_ent
     CREATE FUNCTION tag(int) RETURNS text IMMUTABLE
         RETURN $1 || current_setting('temp_' || 'buffers'); {TABLE_SETUP}"""
     move_with_late_row(servers, script, ("09MB", "19MB"))
+
+
+def test_index_that_only_resembles_a_reader_of_a_setting_moves(servers):
+    """schema-2."""
+    script = f"""-- setup
+    CREATE FUNCTION log() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN PERFORM current_setting('application_name'); RETURN NULL; END $$;
+    CREATE FUNCTION test() RETURNS text RETURN current_setting('application_name');
+    CREATE FUNCTION tag(application_name int) RETURNS float8 IMMUTABLE LANGUAGE sql AS $$
+        -- The order in which we show applications
+        SELECT log(greatest(application_name, 1)) $$; {TABLE_SETUP}"""
+    DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")

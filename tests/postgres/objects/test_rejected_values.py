@@ -44,3 +44,9 @@ def test_rollback_names_the_table_of_a_rejected_value(pair):
 @pytest.mark.xfail(reason="leads-3", strict=True, raises=AssertionError)
 def test_array_of_a_value_that_its_type_rejects_as_input_moves(pair):
     pair.assert_move_succeeds("dump")
+
+
+def test_geography_finds_its_reference_system(servers):
+    """schema-1. Its input function reads the table spatial_ref_sys."""
+    script = SETUP.format("ST_Point(1, 2, 4269)::geography(Point, 4269) AS location")
+    DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")

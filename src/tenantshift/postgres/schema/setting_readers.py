@@ -19,7 +19,8 @@ SETTING_READERS_QUERY = r"""
 WITH RECURSIVE functions AS (
     SELECT p.oid, proname, prosrc, concat(prosqlbody, proargdefaults) AS tree
     FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-    WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')),
+    WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')
+        AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)),
 dependencies AS (
     SELECT classid, objid, coalesce(oprcode::oid, refobjid) AS callee
     FROM pg_depend LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)
@@ -28,13 +29,14 @@ calls(indexrelid, callee) AS (
     SELECT objid, callee FROM dependencies WHERE classid = 'pg_class'::regclass
     UNION SELECT indexrelid, nested.callee FROM calls JOIN functions f ON f.oid = callee, LATERAL (
         SELECT d.callee FROM dependencies d WHERE (classid, objid) = ('pg_proc'::regclass, f.oid)
-        UNION ALL SELECT other.oid FROM functions other WHERE strpos(
-            (SELECT regexp_replace(lower(f.prosrc), '[\s"]', '', 'g')),
-            lower(other.proname) || '(') > 0) nested)
+        UNION ALL SELECT other.oid FROM functions other WHERE lower(other.proname) = ANY(ARRAY(
+            SELECT lower(coalesce(names[1], names[2]))
+            FROM regexp_matches(f.prosrc, '(?:([\w$]+)|"([^"]+)")\s*\(', 'g') names))) nested)
 SELECT indexrelid, string_agg(prosrc, ' ') AS source,
     string_agg(concat(tree, indexprs, indpred), ' ') AS trees
 FROM calls JOIN functions ON oid = callee JOIN pg_index USING (indexrelid) GROUP BY 1
-HAVING bool_or(prosrc ~* '\m(current_setting|pg_settings|show)\M' OR tree ~ (
+HAVING bool_or(prosrc ~* '\m(current_setting|pg_settings)\M|\mshow\s+\w+\s*(;|into\M|''|$)'
+    OR tree ~ (
     SELECT concat(':funcid (', string_agg(oid::text, '|'), ') ') FROM pg_proc
     WHERE proname = 'current_setting'))
 """

@@ -46,9 +46,13 @@ containers(oid, parts) AS (
 SELECT json_object_agg(oid, json_build_array(typtype, parts))::text
 FROM containers JOIN pg_type USING (oid) WHERE oid >= 16384 OR oid = 'regtype[]'::regtype
 """
+# Other tables keep their rows, because an input function can read them, as that of geography does.
 _FILLED_TABLES_QUERY = """
 SELECT oid::regclass::text, relkind::text FROM pg_class
 WHERE CASE WHEN oid >= 16384 AND relkind IN ('r', 'm') THEN pg_relation_size(oid) > 0 END
+    AND oid IN (
+        SELECT coalesce(indrelid, attrelid) FROM pg_attribute
+        LEFT JOIN pg_index ON indexrelid = attrelid WHERE attrelid >= 16384 AND atttypid >= 16384)
 """
 _SET_RELATION_KIND = "UPDATE pg_class SET relkind = '{}' WHERE oid = {}::regclass"
 _DELETE_CATALOG_VALUES = """
