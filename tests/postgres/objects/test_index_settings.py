@@ -148,3 +148,14 @@ def test_index_that_only_resembles_a_reader_of_a_setting_moves(servers):
         -- The order in which we show applications
         SELECT log(greatest(application_name, 1)) $$; {TABLE_SETUP}"""
     DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")
+
+
+def test_function_in_a_default_argument_gets_the_path_of_the_owner(servers):
+    """schema-3."""
+    script = f"""-- setup
+    CREATE FUNCTION get_name() RETURNS text RETURN 'public';
+    CREATE FUNCTION get_suffix() RETURNS text IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN get_name(); END';
+    CREATE FUNCTION tag(int, text = get_suffix()) RETURNS text IMMUTABLE RETURN $1 || $2;
+    {TABLE_SETUP}"""
+    move_with_late_row(servers, script, ("0public", "1public"))

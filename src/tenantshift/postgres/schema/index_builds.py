@@ -67,7 +67,11 @@ FROM pg_proc, unnest(%s::text[]) added,
     concat('UPDATE pg_proc SET proconfig = %%s WHERE oid = ANY(%%L)') statement
 WHERE oid IN ({_INTERPRETED_FUNCTIONS}) AND oid IN (
         SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND classid <> ALL(
-            '{{pg_proc, pg_rewrite, pg_trigger, pg_policy, pg_attrdef}}'::regclass[]))
+            '{{pg_proc, pg_rewrite, pg_trigger, pg_policy, pg_attrdef}}'::regclass[])
+        -- The caller of a function evaluates its default arguments.
+        UNION ALL SELECT captures[1]::oid
+        FROM pg_proc p, regexp_matches(p.proargdefaults::text, 'funcid ([0-9]+)', 'g') captures
+        WHERE p.oid >= 16384)
     AND NOT EXISTS (
         SELECT FROM unnest(proconfig) item
         WHERE split_part(item, '=', 1) = split_part(added, '=', 1))
