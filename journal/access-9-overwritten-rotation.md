@@ -18,5 +18,8 @@ adds files and a lock to every commit, which was not measured. See `tests/postgr
 servers, either can win. So it can if an agent's reply is delayed for longer than the time between them. Copying neither would stop
 logins after each script that sets one password on all servers.
 
+`test_later_of_two_passwords_is_copied`, an expected failure, passed its one run with `track_commit_timestamp = on`. That default is still to be tried
+against rewinds, upgrades and the file budget.
+
 **Test.** `tests/unit/pgbouncer/test_password_rotation.py`, and `test_late_synchronization_keeps_a_newer_password` in
 `tests/postgres/access/test_revocations.py`.
