@@ -6,4 +6,7 @@
 
 **Fix.** Only a table whose columns or indexes have a renumbered type is emptied, at no cost.
 
+**Remainder.** A tenant's own SRID, or one in a large materialized view, failed before and still does, because extensions' tables are
+loaded last. No fix was attempted. The first case has an expected failure.
+
 **Test.** `test_geography_finds_its_reference_system` in tests/postgres/objects/test_rejected_values.py.

@@ -1,9 +1,19 @@
 """An index's functions get the application's settings, and the agents' statements do not."""
 
+import re
+
 import psycopg
 import pytest
 
-from tests.postgres.objects.databases import REFERENCE, SOURCE, TARGET, DatabasePair, parse_case
+from tenantshift.postgres.schema.setting_readers import SETTING_READERS_QUERY
+from tests.postgres.objects.databases import (
+    REFERENCE,
+    SOURCE,
+    TARGET,
+    DatabasePair,
+    open_connection,
+    parse_case,
+)
 
 TABLE_SETUP = """
 CREATE TABLE note (id int PRIMARY KEY); INSERT INTO note SELECT generate_series(1, 3000);
@@ -159,3 +169,20 @@ def test_function_in_a_default_argument_gets_the_path_of_the_owner(servers):
     CREATE FUNCTION tag(int, text = get_suffix()) RETURNS text IMMUTABLE RETURN $1 || $2;
     {TABLE_SETUP}"""
     move_with_late_row(servers, script, ("0public", "1public"))
+
+
+def test_search_for_readers_covers_many_schemas_with_equal_function_names(servers):
+    """schema-4. A call by name must not stand for each of those functions."""
+    script = "-- setup\n" + "".join(
+        f"""CREATE SCHEMA s{n}; SET search_path = s{n}; CREATE TABLE note (id int);
+        CREATE FUNCTION add_one(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 1';
+        CREATE FUNCTION tag(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT s{n}.add_one($1)';
+        CREATE INDEX ON note (tag(id));"""
+        for n in range(200)
+    )
+    pair = DatabasePair(servers, parse_case(script))
+    with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as connection:
+        plan = str(connection.execute(f"EXPLAIN ANALYZE {SETTING_READERS_QUERY}").fetchall())
+    assert all(
+        int(n) <= 200 for n in re.findall(r"Recursive Union [^']*actual \S+ rows=(\d+)", plan)
+    )

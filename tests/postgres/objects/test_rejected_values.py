@@ -50,3 +50,12 @@ def test_geography_finds_its_reference_system(servers):
     """schema-1. Its input function reads the table spatial_ref_sys."""
     script = SETUP.format("ST_Point(1, 2, 4269)::geography(Point, 4269) AS location")
     DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")
+
+
+@pytest.mark.xfail(reason="schema-1", strict=True, raises=AssertionError)
+def test_geography_with_the_tenants_own_reference_system_moves(servers):
+    script = f"""{SETUP.format("NULL::geography AS location")}
+    INSERT INTO spatial_ref_sys SELECT 990001, auth_name, auth_srid, srtext, proj4text
+        FROM spatial_ref_sys WHERE srid = 4269;
+    INSERT INTO sample VALUES (2, ST_Point(1, 2, 990001))"""
+    DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")
