@@ -8,9 +8,10 @@
 microseconds, unless it is within a second of that. This also covers forced promotions and accepted rollbacks. A step by
 the agent was rejected: it would have to open every database before serving.
 
-**Cost and remainder.** One round trip for each connection, and LSNs of 16 digits. After a step back of the clock, an ETag
-can recur until the clock has passed the sequence. The writes are still lost: without a synchronous standby, PostgreSQL
+**Cost and remainder.** One round trip for each connection, and LSNs of 16 digits. While the sequence is ahead of the clock, as after a step
+back, each session instead advances it by a random amount of up to 4 billion. An ETag then recurs only by that chance, or if the step leaves the clock
+within a second of the lost values. The writes are still lost: without a synchronous standby, PostgreSQL
 acknowledges what only one disk has. Waiting for a standby would turn that setting into synchronous replication, which is the default.
 
-**Test.** tests/postgres/test_lost_commits.py: `test_etag_does_not_recur_after_an_asynchronous_promotion`, and expected
-failures for the loss and for the clock step.
+**Test.** tests/postgres/test_lost_commits.py: `test_etag_does_not_recur_after_an_asynchronous_promotion`,
+`test_etag_does_not_recur_after_the_clock_has_stepped_back`, and an expected failure for the loss.

@@ -74,7 +74,6 @@ def test_etag_does_not_recur_after_an_asynchronous_promotion(lost_write):
     assert not lost_etags & later_etags
 
 
-@pytest.mark.xfail(reason="history-17: a clock step", raises=AssertionError)
 def test_etag_does_not_recur_after_the_clock_has_stepped_back(create_cluster):
     _, lost_etags, later_etags = lose_writes(create_cluster, clock_step_seconds=3600)
     assert not lost_etags & later_etags
