@@ -27,7 +27,7 @@ from tests.postgres.cutover_steps import (
     list_cases,
     pause_move_at,
 )
-from tests.postgres.poolers import pause_processes
+from tests.postgres.poolers import get_pooler_address, pause_processes, wait_for_problem
 from tests.postgres.support import (
     assert_nothing_leaked,
     connect_to_instance,
@@ -407,3 +407,20 @@ def test_pgbouncer_without_the_control_plane_serves_a_moved_tenant(cluster, pack
             f"{tenant=} moves",
         )
         connection.execute("SELECT 1")
+
+
+def test_status_names_a_pgbouncer_that_reaches_the_agents_but_not_the_primary(
+    cluster, packet_filter, tenant
+):
+    """partition-6"""
+    kind, client = "pgbouncer_server_unreachable", cluster.create_admin_client()
+    sides = find_processes(cluster, "pgbouncer"), find_processes(cluster, "source-primary")
+    with partition_processes(packet_filter, *sides):
+        problem = wait_for_problem(cluster, kind)
+    assert (problem["subject"], problem["server"]) == (get_pooler_address(cluster), "db-0")
+    wait_until(
+        lambda: (
+            kind not in {p["kind"] for p in client.send_request("GET", "/v1/region")["problems"]}
+        ),
+        "the problem ends",
+    )

@@ -120,6 +120,7 @@ class PoolerSupervisor:
                 self._cancels.resume_requests()
                 tasks.create_task(self._pooler.enforce_leases())
                 tasks.create_task(self._tls_files.monitor_files())
+                tasks.create_task(self._service.reachability.monitor_primaries())
                 tasks.create_task(self._service.store_table_periodically(self._directory))
                 await self._context.serve_rpc(self._service.dispatcher)
                 async with serve_process_http(self._context, check_health=self._check_health):

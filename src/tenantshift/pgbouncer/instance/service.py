@@ -15,6 +15,7 @@ from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.cutovers import CutoverFollower
 from tenantshift.pgbouncer.instance.leases import PrimaryKey, PrimaryLeases
 from tenantshift.pgbouncer.instance.pooler import Pooler
+from tenantshift.pgbouncer.instance.reachability import ReachabilityMonitor
 from tenantshift.pgbouncer.instance.tls_files import TlsFileMonitor
 from tenantshift.protocol.network import Dispatcher, Network
 from tenantshift.protocol.poolers import GetPoolerVerifiers, PauseTenant, WaitForPoolMode
@@ -47,6 +48,7 @@ class PoolerService:
         self._console = console
         self._pooler = pooler
         self._table = pooler.table
+        self.reachability = ReachabilityMonitor(pooler.table)
         self._leases = leases
         self._default_pool_mode = default_pool_mode
         self._get_passwords = get_passwords
@@ -128,6 +130,7 @@ class PoolerService:
         table = self._table
         yield from self._leases.tasks.list_problems()
         yield from self._tls_files.problems
+        yield from self.reachability.list_problems()
         if self._pooler.last_error:
             yield Problem(
                 kind="pgbouncer_update_failed",
