@@ -113,7 +113,8 @@ class UnknownHandoffs:
                 kind="database_locked",
                 message=f"pg_hba.conf rejects the clients of tenant {copy.tenant}, because a "
                 "prepared transaction kept the agent from closing its database",
-                next_step="start the target of its move",
+                next_step="resolve the prepared transaction, or start the target of the "
+                "tenant's move if it is down",
                 subject=copy.tenant,
             )
             for copy in self.held.list_copies()

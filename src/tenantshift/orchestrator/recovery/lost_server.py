@@ -95,8 +95,9 @@ async def _refuse_running_postgres(core: OrchestratorCore, server: ServerRecord)
         if is_running:
             raise RefusedError(
                 f"PostgreSQL of server {server.name} still runs at {host}:{port}: start its agents "
-                "and drain it, or stop it for good first. If that instance lacks the server's "
-                "data, omit --api-url, or send is_postgres_checked"
+                "and drain it, or stop it for good first. If that instance is a primary that "
+                "accepts logins and lacks the server's data, "
+                "omit --api-url, or send is_postgres_checked"
             )
 
 
