@@ -129,6 +129,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [ci-7: `status` omitted PostgreSQL's held copies](ci-7-held-copies-not-reported.md)
 - [ci-8: An agent survived a test's kill](ci-8-reused-pid.md)
 - [ci-9: A former primary's error blocked a refill](ci-9-stale-usage-problem.md)
+- [ci-10: `down` failed with a missing `/proc/PID/stat`](ci-10-missing-stat-file.md)
+- [ci-11: A test's move finished before its target was killed](ci-11-takeover-before-a-kill.md)
 - [clients-1: A cutover terminates library blocks](clients-1-terminated-blocks.md)
 - [clients-2: A session cutover pauses for 31 s and ends a transaction](clients-2-session-cutover.md)
 - [clients-3: A stale route writes to a released database](clients-3-released-database.md)
@@ -145,6 +147,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [clients-14](clients-14-resharding.md)
 - [clients-15](clients-15-conditional-delete.md)
 - [clients-16: A fragmented request exceeds the header limit](clients-16-fragmented-request.md)
+- [connector-1: A conditional PUT overwrote a concurrent SQL change](connector-1-conditional-put.md)
+- [connector-2: A GET answered 404 during a table's rewrite](connector-2-read-during-a-rewrite.md)
+- [connector-3: A cutover ended a pipelining session during its transaction](connector-3-pipelined-session.md)
+- [connector-4: An idle client kept its tenant from moving](connector-4-idle-linked-client.md)
+- [connector-5: A library block's snapshot preceded its first statement](connector-5-early-snapshot.md)
 - [conversion-1: The rewrite of an unlogged GiST index stopped a server's writes](conversion-1-gist-rewrite-outage.md)
 - [core-1: A deposed primary answers 412](core-1-stale-refusal.md)
 - [core-2: A primary that cannot flush is never replaced](core-2-failing-flush.md)
@@ -183,6 +190,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [deploy-1: Hosts disagree on ports](deploy-1-ports.md)
 - [deploy-2: A waiting command blocks `supervise`](deploy-2-blocked-supervise.md)
 - [differential-1: Two equal databases ran their foreign keys in different orders](differential-1-trigger-name-order.md)
+- [docs 4: An adopted server's old disk serves direct clients until an agent checks it](docs-4-old-disk-before-an-agent.md)
 - [drivers-1: The field of `EXTRACT` lost its case, and could run statements as a superuser](drivers-1-extract-field.md)
 - [drivers-2: The `regclass` value of a dropped table looked like corruption](drivers-2-dropped-table-oid.md)
 - [drivers-3: A partition with its own identity failed each upgrade, after a clean dry run](drivers-3-partition-identity.md)
@@ -193,14 +201,19 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [drivers-8: A move's sessions counted toward a database's `CONNECTION LIMIT` (partly open)](drivers-8-connection-limit.md)
 - [drivers-9: A move changed the JSON keys of a view](drivers-9-whole-row-of-join.md)
 - [A server whose maintenance database lacks PL/pgSQL cannot be added](dropped-plpgsql-in-maintenance-database.md)
-- [dropped-plpgsql: A database without PL/pgSQL never moves (open)](dropped-plpgsql.md)
+- [dropped-plpgsql: A database without PL/pgSQL never moved](dropped-plpgsql.md)
 - [A restore with `--bump-revision` goes unnoticed](etcd-bumped-revision.md)
 - [A failing etcd member blocks the other two](etcd-failing-member.md)
 - [The etcd supervisor loses confirmed writes, or sets an intact directory aside](etcd-lost-writes.md)
 - [failover-1: A diverged standby confirmed commits that it did not have](failover-1-diverged-standby-confirms-commits.md)
+- [failover-2: A preallocated WAL segment made an intact primary look damaged](failover-2-preallocated-segment.md)
+- [A stall of 0.8 s replaces a healthy primary (journal 32)](first-stall-of-a-primary.md)
 - [Edits of the fleet file that were misapplied](fleet-file-edits.md)
 - [`force-start` loses writes with an old catalog and an old member](forced-start-with-old-catalog.md)
 - [A full disk stops the SQLite catalog](full-catalog-disk.md)
+- [grants-1 and 2: One tenant's owner blocked the moves of others](grants-1-2-owner-counted-as-revoked.md)
+- [grants-3: A paused library client kept the cutover's lock while idle](grants-3-idle-cutover-lock.md)
+- [grants-4 and 5: A private group counted as shared, and a shared one as private](grants-4-5-shared-group-evidence.md)
 - [history-1: forgotten server](history-1-forgotten-server.md)
 - [history-2: A repeated `PUT` starts a second drain](history-2-repeated-submission.md)
 - [history-3: A paused orchestrator applies abandoned requests](history-3-late-requests.md)
@@ -240,6 +253,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [logins-5: `tenant adopt` left the owner without a password](logins-5-adopted-owner.md)
 - [logins-6: Writes failed without `UPDATE` on the LSN sequence](logins-6-sequence-privilege.md)
 - [logins-7: A paused watchdog blocks PgBouncer](logins-7-paused-watchdog.md)
+- [mutation-1: The simulation stopped testing the ledger verdict](mutation-1-forgotten-handoff.md)
+- [nested-path: An index got wrong entries if one function set the path for another](nested-path-in-index-builds.md)
+- [operator-1: A conversion waited for a stopped PostgreSQL, and `status` reported nothing](operator-1-conversion-waits-silently.md)
+- [operator-2: No tenant could return to a server whose roles `pg_dumpall` had restored](operator-2-restored-disabled-roles.md)
+- [operator-3: The adoption that a blocked drain asks for was refused](operator-3-adoption-during-a-drain.md)
+- [operator-4: No procedure rotated the generated passwords](operator-4-generated-passwords.md)
 - [ops-1: After a move, the data API logs in as a superuser](ops-1-router-as-superuser.md)
 - [ops-2: A catalog on an existing etcd is never rebuilt](ops-2-etcd-operation-limit.md)
 - [ops-3: "Add an orchestrator" cannot finish](ops-3-added-orchestrator.md)
@@ -254,6 +273,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [orm-1: After a move, Django and SQLAlchemy misread `hstore`](orm-1-cached-type-oids.md)
 - [orm-2: A restarted PgBouncer answered that a moved tenant does not exist](orm-2-missed-move.md)
 - [orm-3: `tenant pool-mode` exited before the mode applied](orm-3-pool-mode-applied-late.md)
+- [partition-1: A lost PgBouncer host kept its transactions' locks](partition-1-locks-of-a-lost-host.md)
+- [partition-2: A library block waited for a lost primary after the promotion (also connector-6)](partition-2-block-on-a-lost-primary.md)
+- [partition-3: A PostgreSQL primary whose disk hangs is not replaced](partition-3-hung-disk.md)
+- [partition-4: A replaced PgBouncer rejected valid logins](partition-4-replaced-pgbouncer.md)
+- [partition-5: `status` reported a healthy app server as stopped](partition-5-false-app-server-problem.md)
+- [partition-6: `status` showed no problem while a PgBouncer could not reach the primary](partition-6-unreachable-primary.md)
+- [journal 24: A paused supervisor ends PgBouncer for its whole shard](paused-pgbouncer-supervisor.md)
 - [An additional orchestrator moves PgBouncers](pgbouncer-hosts.md)
 - [pgcheck-1: A move ran a tenant's cast to `json` as a superuser](pgcheck-1-cast-to-json.md)
 - [pgcheck-2: A rolled-back export left its views in the source database](pgcheck-2-leftover-read-views.md)
@@ -295,6 +321,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [pgfault-13: Damaged WAL hid a divergence](pgfault-13-damaged-wal.md)
 - [pgfault-14: an open `ALTER DATABASE ... SET` committed on the old copy](pgfault-14-setting-on-old-copy.md)
 - [pgfault-15: `force-promotion` was ignored](pgfault-15-ignored-force-promotion.md)
+- [pool-reset: asyncpg raised an error after a successful commit (partly open)](pool-reset-after-commit.md)
 - [Direct writes to PostgreSQL's catalogs](postgres-catalog-writes.md)
 - [A rewrite during a slot's creation broke its stream](postgres-ddl-during-slot-creation.md)
 - [Verification omitted definitions, and trusted what it did not list](postgres-definition-inventory.md)
@@ -341,6 +368,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [review-4: An uncommitted password change blocks a server's imports](review-4-locked-role.md)
 - [rotation-1: PgBouncer's route returned to a superseded primary](rotation-1-route-to-a-superseded-primary.md)
 - [rotation-2: PgBouncer kept a password that a restore had undone](rotation-2-recurring-generation.md)
+- [rows-1: The data API refused writes to a table that was created through SQL](rows-1-missing-sequence.md)
 - [runbook-1: A replicated stand-in server could not be restored from backups](runbook-1-all-members-restored.md)
 - [runbook-2: `declare-lost` reported a live tenant as deleted](runbook-2-loss-report-during-recovery.md)
 - [runbook-3: `restart` did not repair a two-instance server after a host was replaced](runbook-3-restart-after-a-replaced-host.md)
@@ -350,6 +378,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [runbook-7: A recovery to before `tenant adopt` left a departed tenant's database open](runbook-7-recovery-before-adoption.md)
 - [runbook-8: Old disks of all instances of a server were served silently](runbook-8-old-disks-of-all-instances.md)
 - [runbook-9: `status` had no problem while PgBouncer could not read its TLS key](runbook-9-unreadable-tls-file.md)
+- [schema-1: A geography with an SRID other than 4326 no longer moved](schema-1-emptied-reference-systems.md)
+- [schema-2: An index that read no setting was refused for reading one](schema-2-false-setting-readers.md)
+- [schema-3: A function in a default argument lost its path during an index build](schema-3-path-of-default-arguments.md)
+- [schema-4: The search for readers of settings took minutes](schema-4-cubic-search.md)
 - [sequence-1: An erased server and a catalog recovery waited for each other](sequence-1-erased-server-blocks-a-recovery.md)
 - [sequence-2: A replaced catalog made intact members erase their tenants](sequence-2-replaced-catalog-erases-tenants.md)
 - [sequence-3: A hook that failed after restarting PostgreSQL was never retried](sequence-3-retry-after-reinstallation.md)
@@ -373,6 +405,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [types-2: Keeping type OIDs changed the data in constants](types-2-data-in-constants.md)
 - [types-3: A view with `CYCLE ... TO 'Y' DEFAULT 'N'` never moved](types-3-cycle-marks.md)
 - [types-4: Every move to a server with an old minor release of `psql` failed](types-4-old-psql.md)
+- [types-5: Types got new OIDs if an extension's script stored a value](types-5-values-of-extensions.md)
 - [unquoted-names: On an old minor release, an XML namespace ran statements as a superuser](unquoted-names.md)
 - [Failures of an instance that nobody reported](unreported-instance-failures.md)
 - [Failing workflows are only logged](unreported-workflow-failures.md)
@@ -387,3 +420,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [verify-5: A region duplicates the names of one that was added later](verify-5-name-in-new-region.md)
 - [verify-6: The dashboard shows an operation with an attached part as unknown](verify-6-attached-part.md)
 - [verify-7: `status` omits a flush that fails on every member](verify-7-unreported-flush.md)
+- [witness-1: A returning server's old deletion removed a live tenant of that name](witness-1-deletion-removes-a-namesake.md)
+- [witness-2: `declare-lost` gave advice that did not apply](witness-2-advice-for-an-instance-without-logins.md)
