@@ -52,7 +52,7 @@ def test_overload_fails_no_write_of_a_quiet_tenant(create_cluster):
     assert {write.status for write in writes} == {204}
 
 
-@pytest.mark.xfail(reason="journal 34", raises=AssertionError)
+@pytest.mark.xfail(reason="journal 23, journal 34", raises=AssertionError)
 def test_restarted_region_with_tls_keeps_its_time_bounds(create_cluster):
     with open_host_fleet(create_cluster) as fleet:
         fleet.write_fleet_file(

@@ -175,3 +175,20 @@ def test_new_orchestrator_reaches_a_server_before_its_host_restarts(fleet):
     fleet.write_fleet_file(hosts=build_hosts("b"), servers=servers)
     fleet.start_hosts("b")
     wait_until(lambda: fleet.run_json("b", "server", "show", "db")["healthy"], "db is healthy", 20)
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="ops-3", strict=True, raises=TimeoutError)
+def test_replacement_of_every_orchestrator_reaches_a_server_before_its_host_restarts(fleet):
+    servers = [build_server("db", "c")]
+    fleet.write_fleet_file(hosts=build_hosts(), servers=servers)
+    fleet.start_hosts("ac")
+    fleet.write_fleet_file(hosts=build_hosts("b"), servers=servers)
+    fleet.run_json("a", "down")
+    fleet.start_hosts("ab", "--no-wait")
+
+    def is_server_healthy():
+        with contextlib.suppress(CommandError):
+            return fleet.run_json("b", "server", "show", "db")["healthy"]
+
+    wait_until(is_server_healthy, "db is healthy", timeout_seconds=20)

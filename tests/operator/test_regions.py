@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tenantshift.verification.cluster import write_fleet_file
+from tenantshift.verification.polling import wait_until
 
 SERVERS = [{"name": f"{r}-{index}", "region": r} for r in ("eu", "us") for index in range(2)]
 
@@ -117,11 +118,31 @@ def test_name_stays_unique_while_its_region_is_down(create_cluster):
     assert cluster.run_command("tenant", "create", "acme", "--region=us").returncode != 0
 
 
-def test_api_refuses_a_name_of_a_region_that_was_added_later(create_cluster):
+@pytest.mark.parametrize(
+    "restarts_orchestrator",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=[
+                pytest.mark.extended,
+                pytest.mark.xfail(reason="verify-5", raises=AssertionError),
+            ],
+        ),
+    ],
+)
+def test_api_refuses_a_name_of_a_region_that_was_added_later(create_cluster, restarts_orchestrator):
     cluster = create_cluster(servers=SERVERS[:1], orchestrator_count=1, app_server_count=0)
+    orchestrator = cluster.get_process("orchestrator-eu-0")  # Keeps the flags of this start.
     fleet = tomllib.loads(cluster.fleet_file.read_text())
     write_fleet_file(cluster.fleet_file, fleet | {"servers": SERVERS[::2]})
     cluster.start()
     cluster.run_json("tenant", "create", "acme", "--region=us")
+    if restarts_orchestrator:
+        orchestrator.restart()
+        wait_until(
+            lambda: cluster.run_command("tenant", "create", "other", "--region=eu").returncode == 0,
+            "region eu creates a tenant",
+        )
     body = {"tenants": [{"name": "acme"}]}
     assert cluster.create_admin_client("eu").send_request("POST", "/v1/tenants", body)["errors"]

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tenantshift.dbserver.member import Member
+from tenantshift.orchestrator import core
 from tenantshift.protocol import admin
 from tests.unit.orchestrator.region import simulate
 
@@ -22,13 +23,31 @@ def withhold_identity_from_standbys(monkeypatch):
     monkeypatch.setattr(Member, "_receive_assignment", receive_without_identity)
 
 
+def step_identity_clock_back(monkeypatch):
+    generate_id = core.generate_id
+    monkeypatch.setattr(
+        core, "generate_id", lambda prefix, time, random: generate_id(prefix, time - 3600, random)
+    )
+
+
 @pytest.mark.parametrize(
-    ("replica_count", "delay_seconds", "omits_identity"),
-    [(1, 0, False), (3, 3, False), (3, 0, False), (3, 0, True)],
+    ("replica_count", "delay_seconds", "inject_fault"),
+    [
+        (1, 0, None),
+        (3, 3, None),
+        (3, 0, None),
+        (3, 0, withhold_identity_from_standbys),
+        pytest.param(
+            1,
+            0,
+            step_identity_clock_back,
+            marks=pytest.mark.xfail(reason="sequence-2", strict=True),
+        ),
+    ],
 )
 @simulate
 async def test_replaced_catalog_erases_no_tenant_of_its_successor(
-    region, replica_count, delay_seconds, omits_identity, monkeypatch
+    region, replica_count, delay_seconds, inject_fault, monkeypatch
 ):
     for name, spec_type in (("rebuild", admin.RebuildSpec), ("drain", admin.DrainSpec)):
         await region.call("operations.submit_operation", name, spec_type(servers=["db-1"]))
@@ -38,8 +57,8 @@ async def test_replaced_catalog_erases_no_tenant_of_its_successor(
     region.kill("db-1", "orchestrator")
     for node in region.get_nodes("db-1"):
         node.replace_disk(None)
-    if omits_identity:
-        withhold_identity_from_standbys(monkeypatch)
+    if inject_fault:
+        inject_fault(monkeypatch)
     region.restart_catalog(None)
     region.start("db-1", "orchestrator")
     await region.wait_for("servers.add_server", region.fleet.servers[1])

@@ -146,3 +146,50 @@ async def test_forgotten_servers_deletion_does_not_remove_a_later_namesake(regio
     region.restart_catalog(None)
     await region.wait_for_recovery()
     assert (await region.list_routes()).get("acme") == ("db-0", 1)
+
+
+@pytest.mark.xfail(reason="history-10", strict=True, raises=AssertionError)
+@simulate
+async def test_pause_without_a_witness_outlasts_a_catalog_rollback(region):
+    await asyncio.sleep(3)
+    snapshot = region.fleet.catalog.snapshot_disk()
+    region.kill("db-")
+    await send_request(region, "region_admin.update_region", admin.RegionUpdate(moves_paused=True))
+    region.kill("orchestrator")
+    region.restart_catalog(snapshot)
+    region.start("orchestrator", "db-")
+    await asyncio.sleep(30)
+    assert (await region.wait_for("region_admin.get_region")).moves_paused_reason
+
+
+@pytest.mark.xfail(reason="recovery-2", strict=True, raises=AssertionError)
+@simulate
+async def test_deletion_without_a_witness_outlasts_an_old_catalog_and_an_old_disk(region):
+    await asyncio.sleep(3)
+    catalog_snapshot = region.fleet.catalog.snapshot_disk()
+    snapshot = region.get_nodes("db-0")[0].snapshot_disk()
+    region.kill("db-1", "db-2")
+    await region.call("tenants.delete_tenant", "t3")
+    region.kill("orchestrator")
+    region.restart_catalog(catalog_snapshot)
+    replace_disk(region, "db-0", snapshot)
+    region.start("orchestrator", "db-1", "db-2")
+    await asyncio.sleep(30)
+    assert "t3" not in await region.list_routes()
+
+
+@pytest.mark.xfail(reason="journal 39", strict=True, raises=AssertionError)
+@simulate
+async def test_retired_copy_does_not_block_a_drain_after_a_deletion_without_a_witness(region):
+    await region.call("tenants.delete_tenant", "t1")  # The rebuild will have no target for it.
+    await region.kill_during_move("server.after_import_activated", "db-0", "db-2")
+    await region.wait_for_tenant("t0", server="db-1")
+    await region.call("tenants.delete_tenant", "t0")
+    await region.call("operations.submit_operation", "rebuild", admin.RebuildSpec(servers=["db-1"]))
+    await region.wait_for_server("db-1", healthy=True, incarnation=2, state="active")
+    region.restart_catalog(None)
+    region.start("db-0", "db-2")
+    await region.wait_for_recovery()
+    await region.call("operations.submit_operation", "drain", admin.DrainSpec(servers=["db-0"]))
+    await asyncio.sleep(60)
+    assert get_roles(region, "db-0") == {}
