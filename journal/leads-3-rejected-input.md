@@ -14,7 +14,7 @@ built from its three numbers. XML is stored without being parsed. The rows' hash
 **Cost.** One more scan of the views' rules in each check. A table with one of those three types is loaded through a temporary table
 instead of one `COPY`. That was not timed.
 
-**Remainder.** Such a value inside an array, and a circle or XML inside a row, still roll the move back. So does such a circle that is
+**Remainder.** Such a line inside a range, and a circle or XML inside an array or a row, still roll the move back. So does such a circle that is
 inserted into a table without a key during a `stream` move.
 
-**Test.** test_recursive_views.py and test_rejected_values.py in tests/postgres/objects. The array is expected to fail.
+**Test.** test_recursive_views.py and test_rejected_values.py in tests/postgres/objects. The nested values are expected to fail.

@@ -95,6 +95,11 @@ CASES = {
         """INSERT INTO item DEFAULT VALUES
         RETURNING names[1] = '"é''s"'::regclass AND types[1] = 'item'::regtype""",
     ),
+    "cycle_with_repeated_elements": (
+        """CREATE TABLE item (id int); CREATE INDEX item_id ON item (id);
+        ALTER TABLE item ADD names regclass[] DEFAULT '{item_id,item_id,item_id}'""",
+        "INSERT INTO item DEFAULT VALUES RETURNING 'item_id'::regclass = ALL(names)",
+    ),
     "foreign_key_with_the_next_generated_name": (
         "CREATE TABLE p (id int PRIMARY KEY) PARTITION BY LIST (id);"
         "CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1); CREATE TABLE c (id int REFERENCES p);"

@@ -6,11 +6,18 @@ from tests.postgres.objects.databases import REFERENCE, SOURCE, TARGET, Database
 
 SETUP = """-- superuser setup
 CREATE EXTENSION postgis;
+CREATE TYPE shape_range AS RANGE (subtype = geometry); CREATE TYPE shape_row AS (shape geography);
 CREATE TABLE sample AS SELECT 1 AS id, {}; GRANT ALL ON sample TO tenant_owner;
 """
 VALUES = """ST_MakeLine(ST_Point(1, 2, 4326))::geometry(LineString, 4326) AS line,
     ST_MakeLine(ST_Point(1, 2))::geography AS route, circle(point(0.1, '-0'), -1e-300) AS area,
-    xmlelement(name note, chr(1), 'é') AS note"""
+    xmlelement(name note, chr(1), 'é') AS note, ARRAY[ST_MakeLine(ST_Point(1, 2))] AS lines,
+    ROW(ST_MakeLine(ST_Point(1, 2)))::shape_row AS line_row"""
+NESTED_VALUES = {
+    "line": "shape_range(ST_MakeLine(ST_Point(1, 2)), NULL)",
+    "circle": "ARRAY[circle(point(0, 0), -1)]",
+    "xml": "ARRAY[xmlelement(name note, chr(1))]",
+}
 
 
 @pytest.fixture(scope="module")
@@ -31,9 +38,9 @@ def test_values_that_their_types_reject_as_input_move(servers):
     pair.assert_equal()
 
 
-@pytest.fixture
-def pair(servers):
-    return DatabasePair(servers, parse_case(SETUP.format("ARRAY[circle(point(0, 0), -1)]")))
+@pytest.fixture(params=NESTED_VALUES)
+def pair(servers, request):
+    return DatabasePair(servers, parse_case(SETUP.format(NESTED_VALUES[request.param])))
 
 
 def test_rollback_names_the_table_of_a_rejected_value(pair):
@@ -42,7 +49,7 @@ def test_rollback_names_the_table_of_a_rejected_value(pair):
 
 
 @pytest.mark.xfail(reason="leads-3", strict=True, raises=AssertionError)
-def test_array_of_a_value_that_its_type_rejects_as_input_moves(pair):
+def test_nested_value_that_its_type_rejects_as_input_moves(pair):
     pair.assert_move_succeeds("dump")
 
 

@@ -24,11 +24,12 @@ _TREE_COLUMNS = [
 ]
 # The server is taken to be little-endian. On another, the placeholders remain and fail the check.
 _OID_BYTES = """(
-    SELECT string_agg(concat(' ', ({}::int8 >> bit_count) & 255), '' ORDER BY bit_count) || ' '
+    SELECT string_agg(concat(' ', ({}::int8 >> bit_count) & 255), '' ORDER BY bit_count)
     FROM generate_series(0, 24, 8) bit_count)"""
+# A match must not consume the space after it, with which the next element's match starts.
 _REPLACEMENT = f"""
-UPDATE {{0}} SET {{1}} = {TREE_FUNCTION}(
-    convert_to(replace({{1}}::text, old_bytes, new_bytes), getdatabaseencoding()))
+UPDATE {{0}} SET {{1}} = {TREE_FUNCTION}(convert_to(
+    regexp_replace({{1}}::text, old_bytes || '(?= )', new_bytes, 'g'), getdatabaseencoding()))
 FROM {_OID_BYTES.format("%(placeholder)d")} placeholder(old_bytes),
     {_OID_BYTES.format("('{{%(element)s}}'::%(type)s)[1]::oid")} actual(new_bytes)
 WHERE strpos({{1}}::text, old_bytes) > 0
