@@ -382,6 +382,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [schema-2: An index that read no setting was refused for reading one](schema-2-false-setting-readers.md)
 - [schema-3: A function in a default argument lost its path during an index build](schema-3-path-of-default-arguments.md)
 - [schema-4: The search for readers of settings took minutes](schema-4-cubic-search.md)
+- [schema-5: A cyclic array constant with a repeated name rolled a move back](schema-5-adjacent-placeholders.md)
 - [sequence-1: An erased server and a catalog recovery waited for each other](sequence-1-erased-server-blocks-a-recovery.md)
 - [sequence-2: A replaced catalog made intact members erase their tenants](sequence-2-replaced-catalog-erases-tenants.md)
 - [sequence-3: A hook that failed after restarting PostgreSQL was never retried](sequence-3-retry-after-reinstallation.md)
