@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 import select
+import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -42,6 +43,10 @@ def tenant(cluster):
 
 def test_waiting_cancel_request_outlasts_its_supervisor(create_cluster):
     cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 2}, app_server_count=0)
+    assert_cancel_request_outlasts_supervisor(cluster)
+
+
+def assert_cancel_request_outlasts_supervisor(cluster, is_disk_lost=False):
     with open_client(cluster) as (client, wait_for_event):
         tenant = client.info.dbname
         client.pgconn.send_query(b"SELECT pg_sleep(600)")
@@ -49,6 +54,8 @@ def test_waiting_cancel_request_outlasts_its_supervisor(create_cluster):
         with pause_wal_senders(cluster):
             client.cancel_safe()
             cluster.get_process(POOLER).kill()
+    if is_disk_lost:
+        shutil.rmtree(cluster.get_process(POOLER).data_directory)
     cluster.start()
     with connect_to_server(cluster, "db-0") as monitor:
         wait_until(
@@ -58,7 +65,17 @@ def test_waiting_cancel_request_outlasts_its_supervisor(create_cluster):
 
 
 def test_pgbouncer_survives_abandoned_cancel_requests_for_a_unix_socket(create_cluster):
-    with run_external_server(standby_count=0) as (primary,):
+    assert_pgbouncer_survives_unix_cancel_requests(create_cluster, standby_count=0)
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="clients-8: PgBouncer before 1.19.1 exits", raises=AssertionError)
+def test_pgbouncer_survives_abandoned_requests_for_a_unix_socket_with_standbys(create_cluster):
+    assert_pgbouncer_survives_unix_cancel_requests(create_cluster, standby_count=1)
+
+
+def assert_pgbouncer_survives_unix_cancel_requests(create_cluster, standby_count):
+    with run_external_server(standby_count=standby_count) as (primary, *_):
         directory = primary.data_directory
         options = f"-p {primary.port} -h 127.0.0.1 -k {directory} --wal_level=logical"
         run_program(
@@ -130,3 +147,10 @@ async def test_cancel_request_during_a_pause_is_delivered_after_it(cluster, tena
             executor.submit(client.cancel_safe, timeout=120)
             await asyncio.sleep(0.5)
         assert isinstance(statement.exception(), psycopg.errors.QueryCanceled)
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="ci-3: only PgBouncer's host has it", raises=TimeoutError, strict=True)
+def test_waiting_cancel_request_outlasts_the_loss_of_its_host(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 2}, app_server_count=0)
+    assert_cancel_request_outlasts_supervisor(cluster, is_disk_lost=True)

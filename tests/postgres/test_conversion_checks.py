@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenantshift.verification.polling import wait_until
 from tests.postgres.support import connect_to_server, create_postgres_cluster, wait_for_problem
 
 
@@ -70,3 +71,20 @@ def test_table_of_a_closed_built_in_database_prevents_the_hook(cluster):
     operation_id = cluster.start_operation("rebuild", "db-0", "--hook=convert")
     assert "template1" in str(cluster.wait_for_operation(operation_id, "paused", "blocked"))
     assert not (cluster.directory / "runs").exists()
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="operator-1: it must take the retry", raises=TimeoutError, strict=True)
+def test_server_that_a_failed_hook_left_stopped_is_not_healthy(create_cluster):
+    script = "touch started; until test -e stopped; do sleep 0.1; done; false"
+    hooks = {"convert": ["sh", "-c", script]}
+    cluster = create_postgres_cluster(create_cluster, 1, app_server_count=0, hooks=hooks)
+    operation_id = cluster.start_operation("rebuild", "db-0", "--hook=convert")
+    wait_until((cluster.directory / "started").exists, "the hook runs")
+    cluster.get_process("db-0-postgres-0").kill()
+    (cluster.directory / "stopped").touch()
+    cluster.assert_operation_reaches(operation_id, "paused")
+
+    wait_until(
+        lambda: not cluster.get_servers()["db-0"]["healthy"], "db-0 is down", timeout_seconds=20
+    )

@@ -424,3 +424,18 @@ def test_status_names_a_pgbouncer_that_reaches_the_agents_but_not_the_primary(
         ),
         "the problem ends",
     )
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="partition-6: its clients wait", raises=AssertionError)
+def test_pgbouncer_that_cannot_reach_the_primary_refuses_logins(cluster, packet_filter, tenant):
+    """After a successful login, libpq tries no other host of its URL."""
+    url = cluster.get_tenants()[tenant]["connection_url"]
+    connect_to_tenant(cluster, tenant).close()
+    sides = find_processes(cluster, "pgbouncer"), find_processes(cluster, "source-primary")
+    with partition_processes(packet_filter, *sides):
+        wait_for_problem(cluster, "pgbouncer_server_unreachable")
+        with contextlib.suppress(psycopg.OperationalError):
+            client = psycopg.connect(url, password=get_password(cluster), connect_timeout=5)
+            with contextlib.closing(client):
+                assert execute_with_timeout(client, "SELECT 1", 10) == 1

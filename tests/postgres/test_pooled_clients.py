@@ -467,3 +467,24 @@ def test_routes_follow_a_promotion_while_the_catalog_waits_for_another_server(
             return fetch_value(connection, "SELECT true")
 
     wait_until(is_served, f"PgBouncer routes {tenant} to the new primary")
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="connector-3: RECONNECT ends the session", raises=AssertionError)
+def test_session_keeps_its_pipelined_wait_for_an_advisory_lock(cluster):
+    tenant = create_session_tenant(cluster)
+    with (
+        contextlib.closing(connect_to_tenant(cluster, tenant)) as client,
+        contextlib.closing(connect_to_tenant(cluster, tenant)) as lock_holder,
+    ):
+        lock_holder.execute("SELECT pg_advisory_lock(1)")
+        with cluster.pause_operation_at(
+            "server.before_freeze", "move", tenant, "--to=db-1"
+        ) as move:
+            client.pgconn.enter_pipeline_mode()
+            for query in (b"SELECT pg_sleep(0.1)", b"SELECT pg_advisory_lock(1)"):
+                client.pgconn.send_query_params(query, None)
+                client.pgconn.pipeline_sync()
+        cluster.wait_for_operation(move.id)
+        result = [client.pgconn.get_result() for _ in range(4)][-1]
+        assert result.command_status == b"SELECT 1", result.error_message

@@ -69,12 +69,33 @@ def test_instance_with_the_old_address_is_promoted(fleet):
 
 def test_instance_that_restarts_with_the_old_address_is_promoted(fleet):
     """The new instance has announced its address only until it was verified."""
+    replace_host(fleet)
+    assert_instance_is_promoted(fleet, *stop_instance(fleet))
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="ops-7: it missed the announcement", raises=AssertionError, strict=True)
+def test_instance_that_was_down_during_the_replacement_is_promoted(fleet):
+    argv, options = stop_instance(fleet)
+    replace_host(fleet)
+    assert_instance_is_promoted(fleet, argv, options)
+
+
+def replace_host(fleet):
     fleet.erase_host("b")
     write_fleet_file(fleet, "adc")
     fleet.start_hosts("d")
+
+
+def stop_instance(fleet):
+    """Returns the `argv` and the `Popen` options that restart it with its current flags."""
     supervisor = fleet.find_processes("c")["db-postgres-2"]
     argv, options = supervisor.cmdline(), {"cwd": supervisor.cwd(), "env": supervisor.environ()}
     fleet.run_json("c", "down", "db-postgres-2")
+    return argv, options
+
+
+def assert_instance_is_promoted(fleet, argv, options):
     log_file = fleet.directory / "old-flags.log"
     primary = SimpleNamespace(data_directory=fleet.directory / "host-a/data/db-postgres-0")
 

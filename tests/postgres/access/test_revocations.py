@@ -399,3 +399,15 @@ async def test_late_synchronization_keeps_a_newer_password(cluster, tenant):
             request = SetRoleVerifier(tenant.owner, verifier, version, **recipient)
             await network.call(address, request, 60)
     assert can_log_in(tenant, SOURCE, "{0}", "second")
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="access-16: no agent has listed the role", raises=AssertionError)
+def test_login_that_is_dropped_soon_after_its_creation_gains_no_access(cluster, tenant):
+    tenant.execute(TARGET, f"CREATE ROLE {{0}}_analyst {LOGIN}")
+    try:
+        tenant.execute(SOURCE, f"CREATE ROLE {{0}}_analyst {LOGIN}", "DROP ROLE {0}_analyst")
+        if cluster.run_command("move", tenant.name, f"--to={TARGET}").returncode == 0:
+            assert not can_log_in(tenant, TARGET, "{0}_analyst")
+    finally:
+        tenant.execute(TARGET, "DROP ROLE {0}_analyst")

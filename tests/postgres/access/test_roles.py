@@ -392,3 +392,13 @@ def test_move_is_refused_if_a_role_would_gain_server_wide_rights(tenant):
         "CREATE ROLE {0}_group SUPERUSER LOGIN ROLE {0}",
     )
     tenant.assert_move_is_refused("would gain SUPERUSER")
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="operator-2: it looks like a group", raises=AssertionError, strict=True)
+def test_creation_enables_a_disabled_owner_that_a_dump_has_restored(cluster, tenant):
+    tenant.execute(TARGET, "CREATE ROLE {0} NOLOGIN")
+    cluster.run_command(
+        "tenant", "create", f"{tenant.name}-new", f"--server={TARGET}", f"--owner={tenant.owner}"
+    )
+    assert tenant.list_login_roles(TARGET) == [""]
