@@ -322,6 +322,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [pgfault-14: an open `ALTER DATABASE ... SET` committed on the old copy](pgfault-14-setting-on-old-copy.md)
 - [pgfault-15: `force-promotion` was ignored](pgfault-15-ignored-force-promotion.md)
 - [pool-reset: asyncpg raised an error after a successful commit (partly open)](pool-reset-after-commit.md)
+- [pooler-1: A session-pooled tenant whose transactions use two connections does not move](pooler-1-dependent-sessions.md)
+- [pooler-2: A revoked login that owns a database reads a moved tenant](pooler-2-revoked-owner.md)
 - [Direct writes to PostgreSQL's catalogs](postgres-catalog-writes.md)
 - [A rewrite during a slot's creation broke its stream](postgres-ddl-during-slot-creation.md)
 - [Verification omitted definitions, and trusted what it did not list](postgres-definition-inventory.md)

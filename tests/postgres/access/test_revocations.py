@@ -411,3 +411,25 @@ def test_login_that_is_dropped_soon_after_its_creation_gains_no_access(cluster, 
             assert not can_log_in(tenant, TARGET, "{0}_analyst")
     finally:
         tenant.execute(TARGET, "DROP ROLE {0}_analyst")
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="pooler-2", raises=AssertionError)
+def test_revoked_owner_of_an_unmanaged_database_gains_no_access(cluster, tenant):
+    tenant.execute(TARGET, f"CREATE ROLE {{0}}_other {LOGIN}")
+    try:
+        tenant.execute(
+            SOURCE,
+            f"CREATE ROLE {{0}}_other {LOGIN}",
+            "CREATE DATABASE {0}_other OWNER {0}_other",
+            f"CREATE ROLE {{0}}_analyst {LOGIN}",
+        )
+        with connect_to_server(cluster, SOURCE) as connection:
+            query = PUBLIC_LOGIN_QUERY.format(tenant.name)
+            wait_until(lambda: connection.execute(query).rowcount, "the logins are listed")
+        tenant.execute(SOURCE, "ALTER ROLE {0}_other NOLOGIN", "DROP ROLE {0}_analyst")
+        if cluster.run_command("move", tenant.name, f"--to={TARGET}").returncode == 0:
+            assert not can_log_in(tenant, TARGET, "{0}_other")
+    finally:
+        tenant.execute(SOURCE, "DROP DATABASE IF EXISTS {0}_other")
+        tenant.execute(TARGET, "DROP ROLE {0}_other")
