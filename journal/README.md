@@ -253,6 +253,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [logins-5: `tenant adopt` left the owner without a password](logins-5-adopted-owner.md)
 - [logins-6: Writes failed without `UPDATE` on the LSN sequence](logins-6-sequence-privilege.md)
 - [logins-7: A paused watchdog blocks PgBouncer](logins-7-paused-watchdog.md)
+- [A sequence that was ahead of the clock grew with every session](lsn-sequence-overflow.md)
 - [mutation-1: The simulation stopped testing the ledger verdict](mutation-1-forgotten-handoff.md)
 - [nested-path: An index got wrong entries if one function set the path for another](nested-path-in-index-builds.md)
 - [operator-1: A conversion waited for a stopped PostgreSQL, and `status` reported nothing](operator-1-conversion-waits-silently.md)

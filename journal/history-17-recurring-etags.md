@@ -8,8 +8,8 @@
 microseconds, unless it is within a second of that. This also covers forced promotions and accepted rollbacks. A step by
 the agent was rejected: it would have to open every database before serving.
 
-**Cost and remainder.** One round trip for each connection, and LSNs of 16 digits. While the sequence is ahead of the clock, as after a step
-back, each session instead advances it by a random amount of up to 4 billion. An ETag then recurs only by that chance, or if the step leaves the clock
+**Cost and remainder.** One round trip for each connection, and LSNs of 16 digits. A sequence that is ahead of the clock, as after a step
+back, [follows the clock at an offset](lsn-sequence-overflow.md). An ETag then recurs only by chance, or if the step leaves the clock
 within a second of the lost values. The writes are still lost: without a synchronous standby, PostgreSQL
 acknowledges what only one disk has. Waiting for a standby would turn that setting into synchronous replication, which is the default.
 
