@@ -469,8 +469,6 @@ def test_routes_follow_a_promotion_while_the_catalog_waits_for_another_server(
     wait_until(is_served, f"PgBouncer routes {tenant} to the new primary")
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(reason="connector-3: RECONNECT ends the session", raises=AssertionError)
 def test_session_keeps_its_pipelined_wait_for_an_advisory_lock(cluster):
     tenant = create_session_tenant(cluster)
     with (
@@ -485,6 +483,8 @@ def test_session_keeps_its_pipelined_wait_for_an_advisory_lock(cluster):
             for query in (b"SELECT pg_sleep(0.1)", b"SELECT pg_advisory_lock(1)"):
                 client.pgconn.send_query_params(query, None)
                 client.pgconn.pipeline_sync()
-        cluster.wait_for_operation(move.id)
+            waiters = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+            wait_until(lambda: lock_holder.execute(waiters).rowcount, "the second batch waits")
+        move.assert_ends_in("succeeded")
         result = [client.pgconn.get_result() for _ in range(4)][-1]
         assert result.command_status == b"SELECT 1", result.error_message

@@ -15,8 +15,10 @@ from tenantshift.protocol.errors import StaleEpochError, UnavailableError
 from tenantshift.protocol.names import validate_name
 from tenantshift.protocol.poolers import (
     POOL_MODE_SETTING,
+    BusyBackend,
+    EndIdleBackends,
+    GetBusyBackends,
     GetLeaseDatabase,
-    ListBusyBackends,
     ListIdleBackends,
     SetPoolMode,
 )
@@ -29,6 +31,21 @@ _DATABASES_QUERY = f"""
 SELECT tenant, epoch, oid, name, pg_get_userbyid({OWNER_EXPRESSION})
 FROM unnest(%s::text[], %s::bigint[]) copies(tenant, epoch)
 JOIN tenantshift.databases USING (tenant, epoch) JOIN pg_database d ON datname = name
+"""
+# Between two pipelined batches, a backend is idle without a wait event.
+_BUSY_BACKENDS_QUERY = """
+SELECT pid, wait_event IS NOT DISTINCT FROM 'ClientRead', coalesce(xact_start::text, '')
+FROM pg_stat_activity
+WHERE pid = ANY(%s::int[]) AND state <> 'disabled' AND (state <> 'idle' OR wait_event IS NULL)
+"""
+# An idle backend that is not in ClientRead may still be sending its reply.
+_IDLE_TERMINATION_QUERY = """
+SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+WHERE datname = %s AND pid = ANY(%s::int[]) AND state = 'idle' AND wait_event = 'ClientRead'
+"""
+_LOCK_HOLDERS_QUERY = """
+SELECT DISTINCT unnest(pg_blocking_pids(pid)) FROM pg_stat_activity
+WHERE datname = %s AND wait_event = 'advisory'
 """
 
 
@@ -137,16 +154,21 @@ class Directory:
         return self._server.maintenance_database if self.confirmer.timeline else None
 
     async def list_idle_backends(self, request: ListIdleBackends) -> list[int]:
-        return await self._select_backends(request.pids, "state = 'idle'")
-
-    async def list_busy_backends(self, request: ListBusyBackends) -> list[int]:
-        condition = "state NOT IN ('idle', 'disabled') AND wait_event IS DISTINCT FROM 'advisory'"
-        return await self._select_backends(request.pids, condition)
-
-    async def _select_backends(self, pids: list[int], condition: str) -> list[int]:
-        query = f"SELECT pid FROM pg_stat_activity WHERE pid = ANY(%s::int[]) AND {condition}"
+        query = "SELECT pid FROM pg_stat_activity WHERE pid = ANY(%s::int[]) AND state = 'idle'"
         async with self._query_slots:
-            return await self._server.fetch_column(query, pids)
+            return await self._server.fetch_column(query, request.pids)
+
+    async def get_busy_backends(self, request: GetBusyBackends) -> dict[int, BusyBackend]:
+        async with self._query_slots:
+            rows = await self._server.fetch_rows(_BUSY_BACKENDS_QUERY, request.pids)
+        return {pid: BusyBackend(*fields) for pid, *fields in rows}
+
+    async def end_idle_backends(self, request: EndIdleBackends) -> None:
+        database = self._names.get_name(request.copy)
+        async with self._query_slots:
+            holders = await self._server.fetch_column(_LOCK_HOLDERS_QUERY, database)
+            if pids := set(request.pids) & {*holders, *request.queued_pids}:
+                await self._server.fetch_rows(_IDLE_TERMINATION_QUERY, database, list(pids))
 
     async def get_release_name(self, request: postgres.GetReleaseName) -> str:
         return await self._driver.lifecycle.get_release_name(request.copy)

@@ -135,13 +135,26 @@ class ListIdleBackends(ServerRequest[list[int]], frozen=True):
     pids: list[int]
 
 
-class ListBusyBackends(ServerRequest[list[int]], frozen=True):
-    """The reply has those of `pids` that are in a transaction, and wait for no advisory lock.
+class BusyBackend(Struct, frozen=True):
+    is_waiting_for_client: bool
+    transaction_start: str  # only for comparisons
 
-    An idle session can hold such a lock until it is disconnected.
-    """
+
+class GetBusyBackends(ServerRequest[dict[int, BusyBackend]], frozen=True):
+    """The reply has those of `pids` that are in a transaction, or about to start one."""
 
     pids: list[int]
+
+
+class EndIdleBackends(ServerRequest[None], frozen=True):
+    """Terminates those of `pids` that are idle in `copy`, and that a transaction may wait for.
+
+    These are the `queued_pids`, and the holders of an advisory lock that a backend waits for.
+    """
+
+    copy: CopyId
+    pids: list[int]
+    queued_pids: list[int]  # whose clients have sent a statement that PgBouncer has not read
 
 
 class SetPoolMode(ServerRequest[None], frozen=True):

@@ -7,18 +7,33 @@ So a busy client is stopped when an agent finds it idle. A wrong guess only caus
 import asyncio
 import contextlib
 import socket
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Mapping
 
 from tenantshift.pgbouncer.instance.batches import Rows
 from tenantshift.pgbouncer.instance.console import Console
-from tenantshift.pgbouncer.instance.sockets import SocketAddresses, find_sockets, set_readability
+from tenantshift.pgbouncer.instance.sockets import (
+    SocketAddresses,
+    find_sockets,
+    has_unread_data,
+    set_readability,
+)
+from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.errors import TenantshiftError, UnsupportedVersionError
-from tenantshift.protocol.poolers import ListBusyBackends, ListIdleBackends, PauseTenant
+from tenantshift.protocol.network import ReplyT
+from tenantshift.protocol.poolers import (
+    BusyBackend,
+    EndIdleBackends,
+    GetBusyBackends,
+    ListIdleBackends,
+    PauseTenant,
+)
 from tenantshift.protocol.server_client import ServerClient
 
 POLL_INTERVAL_SECONDS = 0.001
 STEP_INTERVAL_SECONDS = 0.003
 AGENT_TIMEOUT_SECONDS = 0.25
+MIN_IDLE_SECONDS = 0.1
+"""After this long with its client stopped, no statement is on its way to an idle backend."""
 
 
 class SessionCloser:
@@ -48,8 +63,7 @@ class SessionCloser:
                 if asyncio.get_running_loop().time() > deadline:
                     await self._record_idle_connections(request)
                     return False
-                for pid in clients.keys() - backends.values():
-                    _release_client(clients.pop(pid))
+                _release_ended_sessions(clients, backends)
                 await self._stop_idle_clients(request, clients)
                 await asyncio.sleep(STEP_INTERVAL_SECONDS)
             return True
@@ -72,14 +86,14 @@ class SessionCloser:
         """Return the process ID of each session's backend, by its client's `ptr`."""
         return {row["link"]: int(row["remote_pid"]) for row in await self._list_active_rows(tenant)}
 
-    async def _query_backends(
+    async def _call_source(
         self,
         request: PauseTenant,
-        query_type: type[ListIdleBackends | ListBusyBackends],
-        pids: Iterable[int],
-    ) -> list[int]:
+        query_type: Callable[..., ServerRequest[ReplyT]],
+        *fields: object,
+    ) -> ReplyT:
         source = request.source
-        query = query_type(list(pids), server=source.name, incarnation=source.incarnation)
+        query = query_type(*fields, server=source.name, incarnation=source.incarnation)
         return await self._client.call(source, query, AGENT_TIMEOUT_SECONDS)
 
     async def _record_idle_connections(self, request: PauseTenant) -> None:
@@ -90,7 +104,7 @@ class SessionCloser:
         rows = await self._list_active_rows(request.copy.tenant)
         activities = {int(row["remote_pid"]): _identify_activity(row) for row in rows}
         with contextlib.suppress(TenantshiftError):
-            idle_pids = await self._query_backends(request, ListIdleBackends, activities)
+            idle_pids = await self._call_source(request, ListIdleBackends, list(activities))
             self._idle_connections.update(activities[pid] for pid in idle_pids)
 
     async def _find_clients(self, tenant: str) -> dict[int, socket.socket]:
@@ -106,30 +120,51 @@ class SessionCloser:
         return {pids[addresses]: client for addresses, client in sockets.items()}
 
     async def _stop_all_clients(
-        self, request: PauseTenant, clients: Mapping[int, socket.socket], deadline: float
+        self, request: PauseTenant, clients: dict[int, socket.socket], deadline: float
     ) -> bool:
         """Return whether no backend was left in a transaction before `deadline`.
 
         After the reply to one pipelined batch, RECONNECT would end a session during the next. Two
         samples must agree, because a backend is briefly idle between its batches.
         """
+        get_time = asyncio.get_running_loop().time
+        first_starts: dict[int, str] = {}  # of each backend's transactions
+        idle_since: dict[int, float] = {}  # by process ID
         idle_sample_count = 0
         while clients and idle_sample_count < 2:
-            if asyncio.get_running_loop().time() > deadline:
+            if get_time() > deadline:
                 return False
             for client in clients.values():
                 set_readability(client, False)
             try:
-                busy_pids = await self._query_backends(request, ListBusyBackends, clients)
+                busy = await self._call_source(request, GetBusyBackends, list(clients))
             except UnsupportedVersionError:  # The agent has not been upgraded yet.
                 break
             except TenantshiftError:
-                busy_pids = list(clients)
-            for pid in busy_pids:
-                set_readability(clients[pid], True)
-            idle_sample_count = 0 if busy_pids else idle_sample_count + 1
+                busy = dict.fromkeys(clients, BusyBackend(True, ""))
+            for pid, backend in busy.items():
+                start = backend.transaction_start
+                is_first = first_starts.setdefault(pid, start) == start
+                # Otherwise the client stays stopped, so that its pipeline drains.
+                if is_first or backend.is_waiting_for_client:
+                    set_readability(clients[pid], True)
+            now = get_time()
+            idle_since = {pid: idle_since.get(pid, now) for pid in clients.keys() - busy}
+            pids = [pid for pid, since in idle_since.items() if now - since > MIN_IDLE_SECONDS]
+            if busy and pids:
+                await self._end_blocking_sessions(request, clients, pids)
+            idle_sample_count = 0 if busy else idle_sample_count + 1
             await asyncio.sleep(STEP_INTERVAL_SECONDS)
         return True
+
+    async def _end_blocking_sessions(
+        self, request: PauseTenant, clients: dict[int, socket.socket], idle_pids: list[int]
+    ) -> None:
+        """A transaction can wait for a stopped client's statement, or for its advisory lock."""
+        queued_pids = [pid for pid in idle_pids if has_unread_data(clients[pid])]
+        with contextlib.suppress(TenantshiftError):
+            await self._call_source(request, EndIdleBackends, request.copy, idle_pids, queued_pids)
+        _release_ended_sessions(clients, await self._list_backends(request.copy.tenant))
 
     async def _stop_idle_clients(
         self, request: PauseTenant, clients: Mapping[int, socket.socket]
@@ -139,7 +174,7 @@ class SessionCloser:
         for client in clients.values():
             set_readability(client, False)
         with contextlib.suppress(TenantshiftError):
-            idle_pids = await self._query_backends(request, ListIdleBackends, clients)
+            idle_pids = await self._call_source(request, ListIdleBackends, list(clients))
         for pid in clients.keys() - idle_pids:
             set_readability(clients[pid], True)
 
@@ -147,6 +182,12 @@ class SessionCloser:
 def _identify_activity(row: Mapping[str, str]) -> tuple[str, str, str]:
     """`row` is from SHOW SERVERS. Its `request_time` is that of the backend's latest message."""
     return row["link"], row["remote_pid"], row["request_time"]
+
+
+def _release_ended_sessions(clients: dict[int, socket.socket], backends: Mapping[str, int]) -> None:
+    """A client sees the end of its connection only after the duplicate socket is closed."""
+    for pid in clients.keys() - backends.values():
+        _release_client(clients.pop(pid))
 
 
 def _release_client(client: socket.socket) -> None:

@@ -1,10 +1,12 @@
 """Finds PgBouncer's sockets, and keeps it from reading them."""
 
 import contextlib
+import fcntl
 import ipaddress
 import os
 import socket
 import struct
+import termios
 from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
@@ -56,6 +58,10 @@ def set_readability(connection: socket.socket, is_readable: bool) -> None:
     """While False, PgBouncer notices only the end of the connection, or a large amount of data."""
     byte_count = 1 if is_readable else _LOW_WATER_BYTES
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+
+
+def has_unread_data(connection: socket.socket) -> bool:
+    return any(fcntl.ioctl(connection, termios.FIONREAD, struct.pack("i", 0)))
 
 
 def _format_signature_option(connection: socket.socket, key: bytes) -> bytes:
