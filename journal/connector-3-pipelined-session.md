@@ -6,10 +6,12 @@
 **Cause.** The cutover sent `RECONNECT` first. PgBouncer ends a session after any `ReadyForQuery`, also while the next batch runs.
 
 **Fix.** The supervisor first stops each client whose backend is outside a transaction, and sends `RECONNECT` once two samples find all of them so.
-A backend that waits for an advisory lock does not count, because an idle session can hold that lock until it is disconnected.
+An idle session that a transaction may wait for, as for its advisory lock, is [terminated first](pooler-1-dependent-sessions.md).
 
 **Cost.** Two more requests to the agent in the pause. Idle sessions wait for the busy ones, but stay connected if the cutover gives up.
 
-**Remainder.** The old behaviour remains for a pipelined wait for an advisory lock, a server on a Unix socket, and a supervisor without `CAP_SYS_PTRACE`.
+**Remainder.** The old behaviour remains for a supervisor without `CAP_SYS_PTRACE`, which cannot stop a client, and for a server on a Unix socket.
+There `SHOW SERVERS` has the postmaster's process ID for every connection, so the supervisor cannot tell which client's backend is busy.
 
-**Test.** `test_session_keeps_its_pipelined_transaction_while_a_cutover_waits` in tests/postgres/test_pooled_clients.py, and the test after it.
+**Test.** `test_session_keeps_its_pipelined_transaction_while_a_cutover_waits` and `test_session_keeps_its_pipelined_wait_for_an_advisory_lock`
+in tests/postgres/test_pooled_clients.py.

@@ -10,7 +10,11 @@ nothing since. The source's fence then treats it as a direct connection, and end
 
 **Cost.** One failed pause, and that client is disconnected.
 
-**Remainder.** A pipeline that always has a statement in flight never releases its server, and its tenant does not move. No fix was tried.
+**Pipelines.** One that always has a statement in flight never releases its server. With session pooling, a client that has started another
+transaction during the pause now stays stopped unless its backend waits for it, so its pipeline drains.
+
+**Remainder.** With transaction pooling, such a tenant does not move.
 
 **Test.** `test_idle_client_that_keeps_its_server_connection_prevents_no_move` in tests/postgres/test_pooled_clients.py.
+`test_session_whose_pipeline_never_drains_prevents_no_move` in tests/postgres/test_dependent_sessions.py.
 `test_tenant_moves_while_a_pipeline_never_drains` in tests/postgres/test_open_outage_bugs.py shows the remainder.
