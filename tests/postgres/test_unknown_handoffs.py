@@ -112,6 +112,35 @@ def test_catalog_loss_releases_no_copy_without_its_target(cluster, is_handed_off
         wait_for_database(cluster, "db-0", moving)
 
 
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_source_that_starts_after_a_catalog_loss_waits_for_every_server(cluster, is_moved):
+    """Its disk is from before the move, so nothing that runs knows of one."""
+    moving, resident, closed = cluster.create_tenants("db-0", 3, file_count=0)
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute(f'ALTER DATABASE "{closed}" ALLOW_CONNECTIONS false')
+    backup = cluster.get_process("db-0-postgres-0").snapshot_disk()
+    if is_moved:
+        cluster.run_json("move", moving, "--to=db-1")
+    (catalog,) = cluster.get_processes("catalog")
+    agents = [*list_agents(cluster, "db-0"), *list_agents(cluster, "db-1")]
+    kill_processes(*cluster.get_processes("orchestrator"), *agents)
+    catalog.wipe_disk()
+    catalog.start()
+
+    restore_source(cluster, backup)
+
+    wait_for_problem(cluster, "rebuilt from 1 of 2 servers")
+    assert not accepts_connections(cluster, "db-0", moving)
+    wait_for_problem(cluster, "holds 3 tenant")
+    start_processes(*list_agents(cluster, "db-1"))
+    if is_moved:
+        wait_until(lambda: f"{moving}.1.old" in list_databases(cluster, "db-0"), "the fence")
+    else:
+        wait_for_database(cluster, "db-0", resident)
+        wait_for_database(cluster, "db-0", moving)
+        assert not accepts_connections(cluster, "db-0", closed)
+
+
 def test_restored_source_with_a_synchronous_standby_is_no_second_writer(create_cluster):
     servers = [{"name": "db-0", "replica_count": 2}, {"name": "db-1"}]
     cluster = create_postgres_cluster(create_cluster, app_server_count=0, servers=servers)

@@ -1,6 +1,8 @@
 """Copies that take no requests, because their disk may have forgotten a handoff."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
+from functools import partial
 
 from tenantshift.handoff.ledger_check import (
     RequestVerdict,
@@ -9,18 +11,15 @@ from tenantshift.handoff.ledger_check import (
 )
 from tenantshift.handoff.primary import Primary
 from tenantshift.handoff.problems import ProblemBoard
+from tenantshift.handoff.state import LedgerState
 from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.membership import LedgerVerdict
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import CopyId
 
 POLL_INTERVAL_SECONDS = 0.25
 
-
-def describe_held_copy(copy: CopyId) -> str:
-    return (
-        f"the source of tenant {copy.tenant} has restarted during its move, and only the target "
-        "knows whether it was handed off"
-    )
+RequestCopyVerdict = Callable[[list[CopyId]], Awaitable[LedgerVerdict]]
 
 
 class HeldCopies:
@@ -33,26 +32,54 @@ class HeldCopies:
         self._problems = problems
         self._copies: dict[str, CopyId] = {}
         self._superseded_copies: set[CopyId] = set()
+        self._may_lack_moves = False  # as in the last verdict
 
     def list_copies(self) -> list[CopyId]:
         return [*self._copies.values()]
 
     def set_copies(self, copies: list[CopyId]) -> None:
         self._copies = {copy.tenant: copy for copy in copies}
-        problems = (
-            Problem(
+        self._report_problems()
+
+    def observe_verdict(self, verdict: LedgerVerdict) -> None:
+        if self._may_lack_moves != verdict.may_lack_moves:
+            self._may_lack_moves = verdict.may_lack_moves
+            self._report_problems()
+
+    def _report_problems(self) -> None:
+        tenants = [*self._copies][: 1 if self._may_lack_moves else None]
+        self._problems.set_problems("held_copies", map(self._build_problem, tenants))
+
+    def _build_problem(self, tenant: str) -> Problem:
+        if self._may_lack_moves:
+            return Problem(
                 kind="handoff_unknown",
-                message=describe_held_copy(copy),
-                next_step="start the move's target, or declare it lost",
-                subject=copy.tenant,
+                message=f"the server has restarted and holds {len(self._copies)} tenant(s), "
+                "because the catalog is incomplete and its disk may lack their handoffs",
+                next_step="start every server. Otherwise declare it lost, or if the catalog does "
+                "not list it, run `tenantshift region resume --forget-absent-servers`",
             )
-            for copy in copies
+        return Problem(
+            kind="handoff_unknown",
+            message=f"the source of tenant {tenant} has restarted during its move, and only the "
+            "target knows whether it was handed off",
+            next_step="start the move's target, or declare it lost",
+            subject=tenant,
         )
-        self._problems.set_problems("held_copies", problems)
 
     def check_tenant(self, tenant: str) -> None:
-        if copy := self._copies.get(tenant):
-            raise UnavailableError(describe_held_copy(copy))
+        if tenant in self._copies:
+            raise UnavailableError(self._build_problem(tenant).message)
+
+    async def fetch_verdict(self, state: LedgerState, request: RequestCopyVerdict) -> LedgerVerdict:
+        """An incomplete catalog releases no copy, so it is asked only about the exported ones."""
+        if self._may_lack_moves:
+            verdict = await request([c for c in self.list_copies() if c.tenant in state.exports])
+            if verdict.may_lack_moves:
+                return verdict
+        verdict = await request(self.list_copies())
+        self.observe_verdict(verdict)
+        return verdict
 
     async def wait_for_decision(self, copy: CopyId) -> None:
         """Return once `copy` is not held, or is known to be superseded."""
@@ -64,10 +91,11 @@ class HeldCopies:
     ) -> None:
         """Return once no copy is held. The move's workflow fences one that was handed off."""
         self._superseded_copies = set()
+        request = partial(
+            request_repeated_verdict, primary.driver, server, primary.incarnation, request_verdict
+        )
         while self._copies:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            verdict = await request_repeated_verdict(
-                primary.driver, server, primary.incarnation, request_verdict, self.list_copies()
-            )
+            verdict = await self.fetch_verdict(primary.state, request)
             self._superseded_copies = {move.source_copy for move in verdict.superseded}
             self.set_copies(list_held_copies(primary.state, verdict, self.list_copies()))

@@ -64,10 +64,10 @@ def list_unconfirmed_copies(verdict: LedgerVerdict) -> list[CopyId]:
 
 
 def list_held_copies(
-    state: LedgerState, verdict: LedgerVerdict, moving_copies: list[CopyId]
+    state: LedgerState, verdict: LedgerVerdict, candidates: list[CopyId]
 ) -> list[CopyId]:
-    """Return the unconfirmed copies, and those of `moving_copies` that `verdict` cannot release."""
-    copies = [*list_unconfirmed_copies(verdict), *(moving_copies if verdict.may_lack_moves else [])]
+    """Return the unconfirmed copies, and those of `candidates` that `verdict` cannot release."""
+    copies = [*list_unconfirmed_copies(verdict), *(candidates if verdict.may_lack_moves else [])]
     return [copy for copy in copies if state.get_role(copy) is CopyRole.ACTIVE]
 
 

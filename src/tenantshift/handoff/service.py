@@ -122,7 +122,6 @@ class ServerService:
             self._start_handlers(primary)
 
     async def _start_after_check(self, primary: Primary, request_verdict: RequestVerdict) -> None:
-        exported = [export.move.source_copy for export in primary.state.exports.values()]
         verdict = await self.problems.tasks.retry_action(
             "checking the ledger against the catalog",
             lambda: check_ledger(
@@ -131,7 +130,9 @@ class ServerService:
             max_delay_seconds=RETRY_SECONDS,
         )
         primary.set_suspension(verdict.quarantine_reason, verdict.revision)
-        self._held_copies.set_copies(list_held_copies(primary.state, verdict, exported))
+        self._held_copies.observe_verdict(verdict)
+        copies = [*primary.state.copies]  # An old disk may also lack a copy's export.
+        self._held_copies.set_copies(list_held_copies(primary.state, verdict, copies))
         self._start_handlers(primary)
         await self.problems.tasks.retry_action(
             "asking the catalog about undecided handoffs",

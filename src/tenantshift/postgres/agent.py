@@ -16,7 +16,7 @@ from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.handoff.administration import RunHook
 from tenantshift.handoff.ledger_check import (
     check_ledger,
-    list_unconfirmed_copies,
+    list_held_copies,
     request_repeated_verdict,
 )
 from tenantshift.handoff.service import ServerService
@@ -480,21 +480,27 @@ class Agent:
         # A synchronous standby proves nothing: it may be a clone of the same restored disk.
         may_lack_handoff = lacks_commits or is_restarted
         needs_check = lacks_commits or self._needs_ledger_check
-        undecided: list[CopyId] = []
+        needs_verdict = lacks_commits or self._known_position == EMPTY_LOG_POSITION
+        copies = list(driver.ledger.state.copies)
+        verdict = None
         try:
             if may_lack_handoff and not needs_check:
-                copies = list(driver.ledger.state.copies)
                 verdict = await self._request_repeated_verdict(driver, incarnation, copies)
-                undecided, needs_check = list_unconfirmed_copies(verdict), bool(verdict.superseded)
+                needs_check = bool(verdict.superseded)
             if needs_check:
                 name, request_verdict = self._settings.server, self._control_plane.call
                 verdict = await check_ledger(driver, name, incarnation, request_verdict)
-                undecided, self._needs_ledger_check = list_unconfirmed_copies(verdict), False
+                self._needs_ledger_check = False
                 may_lack_handoff |= bool(verdict.superseded)  # Their `CopyFenced` was refused.
         except TRANSIENT_ERRORS:
-            if lacks_commits or (may_lack_handoff and self._known_position == EMPTY_LOG_POSITION):
+            if may_lack_handoff and needs_verdict:
                 raise
         if may_lack_handoff:
+            undecided: list[CopyId] = []
+            if verdict:
+                driver.unknown_handoffs.held.observe_verdict(verdict)
+                candidates = copies if needs_verdict else []
+                undecided = list_held_copies(driver.ledger.state, verdict, candidates)
             await driver.unknown_handoffs.hold_copies(undecided)
         try:
             await driver.unknown_handoffs.close_databases()

@@ -6,10 +6,9 @@ The catalog must know no other successor, because the disk may also lack the exp
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
 
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.handoff.held_copies import POLL_INTERVAL_SECONDS, HeldCopies
+from tenantshift.handoff.held_copies import POLL_INTERVAL_SECONDS, HeldCopies, RequestCopyVerdict
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.ledger_check import list_held_copies
 from tenantshift.handoff.problems import ProblemBoard
@@ -22,7 +21,6 @@ from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlBusyError
 from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.membership import LedgerVerdict
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import CopyId, CopyRole, MoveParameters
 
@@ -88,15 +86,13 @@ class UnknownHandoffs:
                     await fence.terminate_sessions()
                     await block.record_termination()
 
-    async def release_copies(
-        self, request_verdict: Callable[[list[CopyId]], Awaitable[LedgerVerdict]]
-    ) -> None:
+    async def release_copies(self, request_verdict: RequestCopyVerdict) -> None:
         """The export's job or the move's workflow fences a copy that was handed off."""
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
         await self._report_hba_rules()
         if not (copies := self.held.list_copies()):
             return
-        verdict = await request_verdict(copies)
+        verdict = await self.held.fetch_verdict(self._ledger.state, request_verdict)
         inherited = self._freezes.inherited
         if not verdict.may_lack_moves:
             inherited.difference_update(move.source_copy for move in verdict.aborted)

@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 from tenantshift.protocol import admin
+from tenantshift.protocol.errors import UnavailableError
 from tests.simulation.cutover import InterruptedMove
 from tests.unit.orchestrator.region import simulate
 from tests.unit.orchestrator.test_old_disks import (
@@ -18,12 +19,22 @@ from tests.unit.orchestrator.test_old_disks import (
 NO_RECORD_OF_THE_MOVE = pytest.mark.xfail(reason="ledger-1", strict=True, raises=AssertionError)
 
 
+async def check_every_tenant_held(region):
+    """Nothing that runs can tell t3 from t0, whose export the disk may lack."""
+    with pytest.raises(UnavailableError, match="catalog is incomplete"):
+        await region.fleet.read_row(("t3", "table", b"key"))
+    problems = (await region.call("region_admin.get_region")).problems
+    (problem,) = (problem for problem in problems if problem.kind == "handoff_unknown")
+    assert (problem.server, "holds 2 tenant" in problem.message) == ("db-0", True)
+
+
 @pytest.mark.parametrize(
     ("step", "is_held_first", "is_catalog_empty"),
     [
         *itertools.product(["before_freeze"], [False, True], [False, True]),
         *itertools.product(["before_export_started"], [True], [False, True]),
-        pytest.param("before_export_started", False, True, marks=NO_RECORD_OF_THE_MOVE),
+        ("before_export_started", False, True),
+        pytest.param("before_export_started", False, False, marks=NO_RECORD_OF_THE_MOVE),
     ],
 )
 @simulate
@@ -45,7 +56,10 @@ async def test_catalog_that_lacks_the_move_releases_no_copy(
     await InterruptedMove(region.fleet).measure_longest_gap(30, interval_seconds=0.1)
 
     assert not epochs
-    await region.write_value("t3")
+    if is_held_first:
+        await region.write_value("t3")
+    else:
+        await check_every_tenant_held(region)
     region.start("db-1")
     await region.wait_for_tenant("t0", server="db-1")
     await region.check_value()
@@ -53,9 +67,7 @@ async def test_catalog_that_lacks_the_move_releases_no_copy(
     assert get_roles(region, "db-0") == {1: "fenced"}
 
 
-@pytest.mark.parametrize(
-    "step", [pytest.param("before_export_started", marks=NO_RECORD_OF_THE_MOVE), "before_freeze"]
-)
+@pytest.mark.parametrize("step", ["before_export_started", "before_freeze"])
 @pytest.mark.parametrize("hold_seconds", [5, 90])
 @simulate
 async def test_hold_outlasts_a_restart_after_the_catalog_loss(region, step, hold_seconds):
@@ -74,7 +86,7 @@ async def test_hold_outlasts_a_restart_after_the_catalog_loss(region, step, hold
     await InterruptedMove(region.fleet).measure_longest_gap(15, interval_seconds=0.1)
 
     assert not epochs
-    await region.write_value("t3")
+    await check_every_tenant_held(region)
     region.start("db-1")
     await region.wait_for_tenant("t0", server="db-1")
     await region.check_value()
@@ -116,3 +128,4 @@ async def test_copy_is_released_once_the_catalog_is_complete(region, does_target
 
     await region.check_value()
     await region.write_value()
+    await region.write_value("t3")

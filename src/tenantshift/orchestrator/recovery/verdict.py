@@ -99,6 +99,8 @@ async def _list_superseded_copies(
 ) -> tuple[list[MoveParameters], list[CopyId]]:
     """Also return the copies whose handoff is unknown."""
     name, active = request.server, set(request.active_copies)
+    if not active:
+        return [], []
     moves = [m for m in core.fleet.open_moves.values() if m.source_copy in active]
     outcomes = await gather_all(_is_handed_off(core, move, request) for move in moves)
     successors: dict[str, tuple[str | None, int]] = {
