@@ -14,10 +14,13 @@ from urllib.parse import urlsplit
 import msgspec
 import pytest
 
+from tenantshift.orchestrator.admin.attempts import MAX_TRANSIT_SECONDS
 from tenantshift.orchestrator.api.app import ROUTES
 from tenantshift.orchestrator.api.dispatch import encode_errors
 from tenantshift.orchestrator.leases import LEASE_TIMEOUT_SECONDS
 from tenantshift.protocol.admin import TenantDeletion
+from tenantshift.protocol.errors import OutcomeUnknownError
+from tenantshift.runtime.admin_transport import HttpTransport
 
 
 def test_deletion_requires_epoch():
@@ -100,8 +103,37 @@ def test_repeated_submission_that_attached_to_an_operation_starts_nothing(cluste
     assert cluster.get_servers()["db-2"]["state"] == "active"
 
 
+@pytest.mark.parametrize("overtaking_index", [None, 0, 1])
+def test_late_request_is_refused_if_another_has_overtaken_it(cluster, overtaking_index):
+    """A proxy holds back the only attempt, and delivers it after the client has given up."""
+    (tenant,) = cluster.create_tenants("db-0")
+    urls = [process.url for process in cluster.get_processes("orchestrator")]
+    transport = HttpTransport(cluster.get_endpoints().admin_token, None)
+
+    def set_pinned(url, is_pinned):
+        body = json.dumps({"pinned": is_pinned}).encode()
+        transport.send_request("PATCH", url, f"/v1/tenants/{tenant}", body, 60)
+
+    set_pinned(urls[0], True)
+    time.sleep(MAX_TRANSIT_SECONDS)  # No change precedes the request within its clock's error.
+    with (
+        mock.patch("http.client.HTTPConnection.request", side_effect=TimeoutError) as held,
+        pytest.raises(OutcomeUnknownError),
+    ):
+        set_pinned(urls[0], False)
+    if overtaking_index is not None:
+        set_pinned(urls[overtaking_index], True)
+    time.sleep(MAX_TRANSIT_SECONDS)
+    with contextlib.closing(http.client.HTTPConnection(urlsplit(urls[0]).netloc)) as proxy:
+        proxy.request(*held.call_args.args)
+        status = proxy.getresponse().status
+
+    expected = (200, False) if overtaking_index is None else (503, True)
+    assert (status, cluster.get_tenants()[tenant]["pinned"]) == expected
+
+
 @pytest.mark.xfail(reason="history-3")
-def test_request_that_a_proxy_holds_back_does_not_undo_a_later_one(cluster):
+def test_undated_request_that_a_proxy_holds_back_does_not_undo_a_later_one(cluster):
     (tenant,) = cluster.create_tenants("db-0")
     address = urlsplit(cluster.get_processes("orchestrator")[0].url).netloc
     headers = {"Authorization": f"Bearer {cluster.get_endpoints().admin_token}"}

@@ -1,10 +1,12 @@
 """The dashboard's controls affect what their confirmations name."""
 
+import time
 from datetime import UTC, datetime, timedelta
 
 import pytest
 from playwright.sync_api import expect
 
+from tenantshift.orchestrator.admin.attempts import MAX_TRANSIT_SECONDS
 from tenantshift.verification.polling import wait_until
 from tests.support.cluster import COPY_FAILPOINT
 from tests.support.dashboard import click_button, open_dashboard
@@ -131,6 +133,21 @@ def test_confirmation_stays_open_until_its_reply(cluster, page):
     expect(confirmation).to_be_visible()
     held_routes[0].continue_()
     expect(confirmation).to_be_hidden()
+
+
+@pytest.mark.parametrize("server", ["eu-0", "us-0"])
+def test_delayed_uncordon_does_not_undo_a_later_cordon(cluster, page, server):
+    """history-3. The request for one of the two regions is forwarded."""
+    cluster.run_json("cordon", server)
+    page.route("**/v1/uncordon*", lambda route: route.abort("timedout"))
+    open_uncordon_dialog(page, server)
+    with page.expect_request("**/v1/uncordon*") as abandoned:
+        click_button(page, f"Uncordon {server}")
+    cluster.run_json("cordon", server)
+    time.sleep(MAX_TRANSIT_SECONDS)
+
+    assert page.request.fetch(abandoned.value).status == 503
+    assert cluster.get_servers()[server]["state"] == "cordoned"
 
 
 def test_part_of_an_operation_is_paused_while_its_other_region_is_down(cluster, page):

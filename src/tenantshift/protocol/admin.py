@@ -19,6 +19,7 @@ from tenantshift.protocol.windows import check_windows
 
 ACTOR_HEADER = "Tenantshift-Actor"
 ACCESS_HEADER = "Tenantshift-Access"  # in a response: `admin` or `read-only`
+TIME_HEADER = "Tenantshift-Time"  # the orchestrator's Unix time when the message was sent
 MAX_PAGE_SIZE = 10_000
 MAX_BATCH_SIZE = 5_000
 MAX_LABEL_COUNT = 64

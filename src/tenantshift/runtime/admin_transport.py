@@ -3,6 +3,7 @@
 It uses `http.client` because importing aiohttp would triple the start-up time of a command.
 """
 
+import contextlib
 import http.client
 import itertools
 import os
@@ -16,7 +17,7 @@ from urllib.parse import quote, urlsplit
 
 import msgspec
 
-from tenantshift.protocol.admin import ACTOR_HEADER, ErrorView
+from tenantshift.protocol.admin import ACTOR_HEADER, TIME_HEADER, ErrorView
 from tenantshift.protocol.errors import (
     InvalidRequestError,
     OutcomeUnknownError,
@@ -72,6 +73,7 @@ class HttpTransport:
             self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
         except OSError as error:
             raise InvalidRequestError(f"cannot use {ca_file=}: {error.strerror}") from None
+        self._clock_offsets: dict[str, float] = {}  # by URL: its Unix time minus `monotonic()`
         self._pool = _ConnectionPool()
         weakref.finalize(self, self._pool.close)
 
@@ -89,11 +91,18 @@ class HttpTransport:
             if parts.scheme == "https"
             else http.client.HTTPConnection(parts.netloc, timeout=timeout_seconds)
         )
+        headers = dict(self._headers)
+        if method != "GET" and url in self._clock_offsets:
+            headers[TIME_HEADER] = f"{time.monotonic() + self._clock_offsets[url]:.3f}"
         try:
             if connection.sock:
                 connection.sock.settimeout(timeout_seconds)
-            connection.request(method, parts.path.rstrip("/") + path, body, self._headers)
+            connection.request(method, parts.path.rstrip("/") + path, body, headers)
             response = connection.getresponse()
+            with contextlib.suppress(ValueError):  # Earlier releases and proxies send no time.
+                self._clock_offsets[url] = (
+                    float(response.getheader(TIME_HEADER, "")) - time.monotonic()
+                )
             contents = response.read()
         except ssl.SSLCertVerificationError as error:
             connection.close()

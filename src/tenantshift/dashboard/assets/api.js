@@ -6,6 +6,11 @@ const TOKEN_KEY = "tenantshift-token";
 const TOKEN_PATTERN = /^[!-~]+$/;
 const READ_TIMEOUT_MS = 5000;
 const CHANGE_TIMEOUT_MS = 30_000;
+const TIME_HEADER = "Tenantshift-Time";
+const CLOCK_SAMPLE_COUNT = 16;
+
+/** By region: recent samples of its Unix time minus this page's monotonic time, in seconds. */
+const clockOffsets = new Map();
 
 export const session = { localRegion: null, localUrls: [], isReadOnly: false };
 
@@ -44,6 +49,19 @@ export async function listRegions() {
   return [...new Set([...Object.keys(directory.urls), directory.region])];
 }
 
+/** Dates a request by the region's clock, so that the region can refuse it if it arrives late. */
+function buildTimeHeader(region) {
+  if (!clockOffsets.has(region)) return {};
+  const offset = Math.max(...clockOffsets.get(region)); // The fastest response has the least error.
+  return { [TIME_HEADER]: (performance.now() / 1000 + offset).toFixed(3) };
+}
+
+function recordClockOffset(region, response) {
+  if (!response.headers.has(TIME_HEADER)) return;
+  const offset = Number(response.headers.get(TIME_HEADER)) - performance.now() / 1000;
+  clockOffsets.set(region, [...(clockOffsets.get(region) ?? []), offset].slice(-CLOCK_SAMPLE_COUNT));
+}
+
 export async function callApi(region, path, method = "GET", body = undefined) {
   const token = sessionStorage.getItem(TOKEN_KEY) ?? "";
   if (!TOKEN_PATTERN.test(token)) return showSignIn(token);
@@ -59,9 +77,11 @@ export async function callApi(region, path, method = "GET", body = undefined) {
         Authorization: `Bearer ${token}`,
         "Content-Type": "application/json",
         "Tenantshift-Actor": "dashboard",
+        ...buildTimeHeader(region),
       },
       signal: AbortSignal.timeout(timeoutMs),
     });
+    recordClockOffset(region, response);
     reply = await response.json();
   } catch {
     const outcome = method === "GET" ? "" : ", so the request's outcome is unknown";

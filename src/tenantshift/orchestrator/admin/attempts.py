@@ -20,6 +20,8 @@ from tenantshift.protocol.admin import RequestAttempt
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 
 MAX_RECORDED_REQUEST_COUNT = 256
+MAX_TRANSIT_SECONDS = 2.5
+"""A request that arrives sooner counts as concurrent with the requests that overtook it."""
 
 
 class _LastRequest(Record, frozen=True, kw_only=True):
@@ -34,18 +36,27 @@ class RequestFence:
     def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
         self._peer_request_time = -math.inf  # when another orchestrator's was last observed
+        self._own_request_time = asyncio.get_running_loop().time()  # A restart forgets it.
         core.catalog.mirror.subscribe(_LAST_REQUEST.table, self._observe_request)
 
     @contextlib.asynccontextmanager
     async def guard_request(
-        self, attempt: RequestAttempt, renewal_count: int, check_client: Callable[[], None]
+        self,
+        attempt: RequestAttempt,
+        renewal_count: int,
+        check_client: Callable[[], None],
+        transit_seconds: float = 0.0,
     ) -> AsyncIterator[None]:
         """Refuse the block's transactions once its request may have been abandoned.
 
         That is when `check_client` raises, when a later `attempt` has arrived, or when another
         orchestrator took a request while this one, which read its own at the leases'
         `renewal_count`, was paused or cut off. After a successful block, a server stores evidence.
+
+        The block does not start if another request was taken during a long `transit_seconds`.
         """
+        get_time = asyncio.get_running_loop().time
+        sent_at = get_time() - transit_seconds
 
         def check_request(transaction: RecordTransaction) -> None:
             latest_number = _get_latest_attempt_number(transaction, attempt)
@@ -62,11 +73,18 @@ class RequestFence:
                 )
 
         def record_request(transaction: RecordTransaction) -> None:
+            is_overtaken = sent_at < max(self._own_request_time, self._peer_request_time)
+            if is_overtaken and transit_seconds > MAX_TRANSIT_SECONDS:
+                raise UnavailableError(
+                    f"the request took {transit_seconds:.1f} s to arrive, and a later change may "
+                    "have overtaken it: send the request again if it still applies"
+                )
             transaction.put(_LAST_REQUEST, _LastRequest(orchestrator=self._core.settings.name))
             _record_attempt(transaction, attempt)
 
         with guard_transactions([_LAST_REQUEST, _LATEST_ATTEMPTS], check_request):
             await self._core.catalog.transact([], record_request)
+            self._own_request_time = get_time()
             yield
         await store_change_evidence(self._core)
 

@@ -23,6 +23,7 @@ from tenantshift.orchestrator.api.routes import HttpRoute
 from tenantshift.protocol.admin import (
     ACCESS_HEADER,
     ACTOR_HEADER,
+    TIME_HEADER,
     ErrorView,
     EventView,
     RequestAttempt,
@@ -71,6 +72,18 @@ def check_client_connected(request: web.Request) -> None:
         if not poller.poll(0):
             return
     raise UnavailableError("the client closed its connection, so its request was stopped")
+
+
+async def add_time_header(_request: web.Request, response: web.StreamResponse) -> None:
+    """Let the client date its next change by this clock. A forwarded response has its own."""
+    response.headers.setdefault(TIME_HEADER, f"{time.time():.3f}")
+
+
+def _measure_transit_seconds(request: web.Request, received_at: float) -> float:
+    try:
+        return received_at - float(request.headers.get(TIME_HEADER, received_at))
+    except ValueError:
+        raise InvalidRequestError(f"{TIME_HEADER} must be a Unix time in seconds") from None
 
 
 @web.middleware
@@ -126,11 +139,14 @@ async def dispatch_request(
     renewal_count = services.core.leases.renewal_count if services else 0
     arguments, attempt = await _parse_arguments(route, request, token.id)
     received_at = time.time()
+    transit_seconds = _measure_transit_seconds(request, received_at)
     outcome = OutcomeUnknownError.code
     try:
         if services:
             check_client = partial(check_client_connected, request)
-            async with services.request_fence.guard_request(attempt, renewal_count, check_client):
+            async with services.request_fence.guard_request(
+                attempt, renewal_count, check_client, transit_seconds
+            ):
                 reply = await route.handler(
                     replace(context, get_services=lambda: services), **arguments
                 )
