@@ -19,6 +19,7 @@ from tenantshift.dbserver.store.state import StorageLimits
 from tenantshift.handoff.administration import RunHook
 from tenantshift.handoff.disk_space import DiskSpace
 from tenantshift.handoff.service import ServerService
+from tenantshift.handoff.state import LedgerState
 from tenantshift.protocol.data import RowRequest, RowResult
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import NotPrimaryError, RefusedError, TenantshiftError
@@ -166,6 +167,15 @@ class Member:
     def _has_accepted_rollback(self) -> bool:
         return self._rollback_order is not None
 
+    def _needs_ledger_check(self, assignment: ServerAssignment, ledger: LedgerState) -> bool:
+        """Only the catalog knows what a disk lacks if no peer has a later one.
+
+        A catalog that the ledger never adopted has confirmed other directories than these.
+        """
+        confirmed, followed = (self._assignment or assignment).catalog, ledger.catalog
+        is_unknown = bool(confirmed and followed and followed.identity < confirmed.identity)
+        return len(assignment.members) == 1 or self._has_accepted_rollback() or is_unknown
+
     def _observe_rollback(self, reply: AssignmentReply) -> None:
         """A stale reply from before the acceptance has a lower order than the next promotion."""
         order = reply.assignment.configuration.order
@@ -208,10 +218,9 @@ class Member:
             self._run_hook,
             self._control_plane.call,
             self._get_resources,
-            # Only the catalog knows what a disk lacks if no peer has a later one.
-            needs_check=lambda: len(assignment.members) == 1 or self._has_accepted_rollback(),
+            needs_check=lambda: self._needs_ledger_check(assignment, engine.store.ledger.state),
         )
-        engine = StorageEngine(
+        engine: StorageEngine = StorageEngine(
             server=assignment.server,
             incarnation=assignment.incarnation,
             member=own,
@@ -224,6 +233,8 @@ class Member:
             workers=self._workers,
             on_unseal=self._before_reuse,
         )
+        ledger = engine.store.ledger  # A snapshot replaces its `state`.
+        replica.group.get_initialization_id = lambda: ledger.state.get_initialization_id()
         dispatcher = Dispatcher()
         log = self._directory.open_log(engine)
         replica.attach(resources.enter_context(log), engine, dispatcher)

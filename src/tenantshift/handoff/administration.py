@@ -36,8 +36,10 @@ class Administration:
         self._run_hook = run_hook
 
     async def set_limits(self, command: SetLimits) -> UsageReport:
+        catalog, is_first = command.catalog, self._primary.state.limits is None
+        initialization_id = f"{catalog.identity}/{catalog.revision}" if is_first else ""
         record = records.LimitsSet(
-            command.limits, command.catalog.revision, catalog=command.catalog
+            command.limits, catalog.revision, initialization_id, catalog=catalog
         )
         if record.revision >= self._primary.state.limits_revision:
             with self._driver.ledger.hold_limits(self._driver.get_usage(), command.limits):

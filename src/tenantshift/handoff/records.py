@@ -136,8 +136,11 @@ class CatalogBootFenced(BaseRecord, frozen=True):
 class LimitsSet(BaseRecord, frozen=True):
     limits: ServerLimits
     revision: int
+    initialization_id: str = ""
 
     def apply(self, state: LedgerState) -> None:
+        if state.limits is None:
+            state.initialization_id = self.initialization_id
         if self.revision >= state.limits_revision:
             state.limits, state.limits_revision = self.limits, self.revision
 

@@ -55,6 +55,11 @@ class LedgerState(Struct):
     reserved: Footprint = Footprint()  # total over `copies`
     reserved_copy_count: int = 0  # total over `copies`
     inbound_move_count: int = 0  # total over `copies`
+    initialization_id: str = ""  # stored with the first `limits`; earlier releases stored none
+
+    def get_initialization_id(self) -> str | None:
+        """Distinguish two ledgers of one incarnation. None until this one can have a copy."""
+        return self.initialization_id if self.limits else None
 
     def get_role(self, copy: CopyId) -> CopyRole | None:
         entry = self.copies.get(copy)

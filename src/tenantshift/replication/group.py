@@ -38,6 +38,9 @@ class ReplicaGroup:
     is_always_autonomous: bool = False  # As a primary, it keeps the members so without an outage.
     has_accepted_rollback: Callable[[], bool] = lambda: False  # Only the catalog may then promote.
     follows_accepted_rollback: bool = False  # `has_accepted_rollback` of a standby's last primary
+    get_initialization_id: Callable[[], str | None] = lambda: None
+    """An empty catalog can initialize an incarnation again, whose log reuses the positions."""
+    foreign_members: set[str] = field(default_factory=set)  # They have another initialization.
 
     def get_peer_names(self) -> list[str]:
         return [name for name in self.members if name != self.own.name]
@@ -61,7 +64,7 @@ class ReplicaGroup:
             self.on_configuration()
 
     def build_envelope(self, recipient: str) -> Envelope:
-        return Envelope(self.own, recipient, self.incarnation)
+        return Envelope(self.own, recipient, self.incarnation, self.get_initialization_id())
 
     def accept_envelope(self, envelope: Envelope) -> None:
         """Refuse a request that is meant for another member, and learn the sender's address."""
@@ -70,6 +73,13 @@ class ReplicaGroup:
                 f"this is member={self.own.name} in incarnation={self.incarnation}, not "
                 f"member={envelope.recipient} in incarnation={envelope.incarnation}"
             )
+        own_id, sender_id = self.get_initialization_id(), envelope.initialization_id
+        if own_id is not None and sender_id not in (None, own_id):
+            self.foreign_members.add(envelope.sender.name)
+            raise StaleIncarnationError(
+                f"member={self.own.name} has initialization_id={own_id!r}, not {sender_id!r}"
+            )
+        self.foreign_members.discard(envelope.sender.name)
         self.addresses[envelope.sender.name] = envelope.sender.rpc_address
 
     def call_member(

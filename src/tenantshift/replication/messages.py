@@ -28,6 +28,7 @@ class Envelope(Struct, frozen=True, array_like=True, gc=False):
     sender: Peer
     recipient: str
     incarnation: int
+    initialization_id: str | None = None  # as in `ReplicaGroup`
 
 
 class AutonomyNotice(Struct, frozen=True, array_like=True, gc=False):

@@ -16,6 +16,7 @@ from tenantshift.protocol.membership import (
     ServerAssignment,
 )
 from tenantshift.protocol.network import Dispatcher
+from tenantshift.protocol.problems import Problem
 from tenantshift.replication import messages
 from tenantshift.replication.control_plane import ControlPlaneClient
 from tenantshift.replication.election import HEARTBEAT_TIMEOUT_SECONDS, Election, probe_members
@@ -135,7 +136,22 @@ class Replica:
             or self._election.quarantine_reason
             or self._log.get_storage_problem()
             or (None if self._primary else self._election.absence_problem),
+            problems=self._list_foreign_log_problems(),
         )
+
+    def _list_foreign_log_problems(self) -> tuple[Problem, ...]:
+        group = self.group
+        if self._standby.is_ready or not group.foreign_members:
+            return ()
+        problem = Problem(
+            kind="member_log_foreign",
+            message=f"the data directory of {group.own.name} was initialized separately from that "
+            f"of {', '.join(sorted(group.foreign_members))}, so neither follows the other",
+            next_step="stop all members, mount their real directories, start them, and run "
+            f"`tenantshift server accept-rollback {group.server}` if none leads. To give up "
+            "this directory instead, move it aside and restart the member",
+        )
+        return (problem,)
 
     def _require_primary(self) -> LogPrimary:
         if self._primary is None:

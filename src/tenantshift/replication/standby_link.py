@@ -99,7 +99,6 @@ class StandbyLink:
         self._group = group
         self._log = log
         self._state_machine = state_machine
-        self._envelope = group.build_envelope(name)
         self._change_count = self._confirmed_change_count = 0  # of the primary's configuration
         self._snapshot_count = 0
         self._failure_ticks: Counter[HealthCheckFailure] = Counter()
@@ -283,7 +282,7 @@ class StandbyLink:
 
     def _build_primary_state(self) -> PrimaryState:
         return PrimaryState(
-            self._envelope,
+            self._group.build_envelope(self.name),
             self._owner.generation_record.generation,
             self._get_boot_id(),
             self._log.end,

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tenantshift.orchestrator.recovery import backup
+from tenantshift.orchestrator.recovery.accepted_rollback import accept_server_rollback
 from tenantshift.orchestrator.recovery.forced_start import force_server_start
 from tenantshift.orchestrator.retention import Retention
 from tenantshift.protocol import admin
@@ -239,15 +240,37 @@ async def test_running_orchestrator_refuses_an_empty_directory_after_a_catalog_l
     await region.check_value("t1")
 
 
-@pytest.mark.xfail(reason="recovery-8")
+async def list_problem_kinds(region):
+    return [problem.kind for problem in (await region.wait_for("region_admin.get_region")).problems]
+
+
 @pytest.mark.parametrize("replica_count", [3])
+@pytest.mark.parametrize("has_backup", [False, True])
+@pytest.mark.parametrize("restart_count", [0, 12])
 @simulate
-async def test_latest_disks_serve_after_a_run_with_empty_directories(region, replica_count):
-    snapshots = await run_with_empty_catalog_and_disks(region, has_backup=True)
-    for node, snapshot in zip(region.get_nodes("db-1"), snapshots, strict=True):
-        replace_disk(region, node.name, snapshot)
-        await asyncio.sleep(10)
+async def test_latest_disks_serve_after_a_run_with_empty_directories(
+    region, replica_count, has_backup, restart_count
+):
+    """With `restart_count`, the real log has the higher generation, and needs no acceptance."""
+    for _ in range(restart_count):
+        region.kill("db-1")
+        region.start("db-1")
+        await region.write_value("t1")
+    snapshots = await run_with_empty_catalog_and_disks(region, has_backup)
+    disks = dict(zip((node.name for node in region.get_nodes("db-1")), snapshots, strict=True))
+
+    replace_disk(region, "db-1-1", disks.pop("db-1-1"))
+    await asyncio.sleep(30)
+
+    assert "member_log_foreign" in await list_problem_kinds(region)
+    for name in ("db-1-2", "db-1-0"):
+        replace_disk(region, name, disks[name])
+        await asyncio.sleep(20)
+    await ignore_product_errors(region.call_with_core(accept_server_rollback, "db-1"))
+    await region.wait_for_tenant("t1", server="db-1")
     await region.check_value("t1")
+    await region.wait_for_server("db-1", healthy=True)
+    assert "member_log_foreign" not in await list_problem_kinds(region)
 
 
 @simulate
