@@ -17,8 +17,12 @@ just before it is sent.
 **Failed attempt.** Checking the connection once missed a pause inside the handler. A revision in each request
 would have protected only clients that send it.
 
-**Cost and remainder.** One more commit for each change. A batch stops when its client disconnects. A pause
-between the last check and an RPC is not detected. Neither is a request without a later attempt that a proxy
-holds back and then delivers on an open connection: it looks like a new one.
+**Second fix.** A request without a later attempt that a proxy held back looked like a new one. Responses now have the orchestrator's
+time, and the CLI and the dashboard date each change by it, so their own clocks do not matter. A change that took over 2.5 s is refused
+if another was taken meanwhile. Without that margin, concurrent clients would keep refusing each other's changes.
 
-**Test.** `tests/operator/test_abandoned_requests.py`, `tests/unit/orchestrator/test_concurrent_requests.py`.
+**Cost and remainder.** One more commit for each change. A batch stops when its client disconnects. A pause
+between the last check and an RPC is not detected, nor a shorter delay, nor one that a step of the orchestrator's clock hides.
+A late request without the header has the same bytes as a new one on an idle connection, so no server can refuse it.
+
+**Test.** `tests/operator/test_abandoned_requests.py`, `tests/operator/test_dashboard_operations.py`, `tests/unit/orchestrator/test_concurrent_requests.py`.

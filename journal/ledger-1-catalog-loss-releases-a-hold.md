@@ -19,9 +19,15 @@ It must close once the copy is known to be superseded, because the move's workfl
 **Cost.** One more field in an RPC reply. Such a tenant is down until the rebuild has every server, or until
 `region resume --forget-absent-servers`.
 
-**Remainder.** A source holds nothing if it starts after the catalog's loss and its disk has no open export. Nothing that runs
-then knows of the move, so it would have to hold all of its tenants while any server is absent. That includes a stand-in member
-that had held the copy before its restart: storing a hold without an export needs a new record type, which was not built.
+**Third fix.** A source held nothing if it started after the catalog's loss and its disk had no open export. Nothing that runs then
+knows of the move, so such a verdict now holds every active copy, on both drivers. A PostgreSQL agent that has seen the latest state is
+exempt. Storing the holds in the ledger would have covered only a source that had held the copy before.
 
-**Test.** `tests/unit/orchestrator/test_held_copies.py`, and `test_catalog_loss_releases_no_copy_without_its_target` in
+**Its cost.** A server that restarts during a catalog rebuild serves nothing until that has every server. Meanwhile it asks only about
+its exported copies, so that the polls do not read its whole index.
+
+**Remainder.** If the catalog and the source are both from before the move, and no server has exposed the catalog yet, every running process
+is in the state of a plain power loss with one server down. Holding there would let any dead server stop all restarted ones.
+
+**Test.** `tests/unit/orchestrator/test_held_copies.py`, where the remainder is an expected failure, and the two tests of a catalog loss in
 `tests/postgres/test_unknown_handoffs.py`.

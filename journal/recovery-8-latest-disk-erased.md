@@ -14,10 +14,15 @@ rebuilt or has a record of the copy. The real disk is then quarantined, and `acc
 a backup, a server on which this catalog has never had a copy continues from the returning disk, which starts a
 rebuild.
 
-**Cost and remainder.** If every orchestrator has restarted too, the logs of two initializations of one
-incarnation cannot be told apart. With several members, the real directories serve if they all return together, after
-`accept-rollback` ([runbook-1](runbook-1-all-members-restored.md)). One that returns alone is overwritten by the serving members.
-Preventing that needs an identity of the initialization in the WAL's header and in each replication message, which was not built.
-Until a restore or the disk's return, the tenants get 404.
+**Second fix.** With several members, the real directories served only if they all returned together
+([runbook-1](runbook-1-all-members-restored.md)). One that returned alone was overwritten, because two initializations of one incarnation
+use the same log positions. A ledger's first `LimitsSet` now stores an initialization ID, and members refuse each other's requests
+if their IDs differ. A ledger of an earlier release has the empty ID, which also differs from every new one.
 
-**Test.** `tests/unit/orchestrator/test_old_catalogs.py`. The remainder is an expected failure.
+Real directories with the higher generation then led without `accept-rollback`, but no rebuild started, so their tenants got 404.
+A primary whose ledger follows an earlier catalog than its assignment now begins with the ledger check, which starts one.
+
+**Cost.** One optional field in a ledger record, and about 35 bytes in each request between members. Until a restore or the disks' return,
+the tenants get 404. A single real directory is kept but cannot serve, because the server has then lost two disks.
+
+**Test.** `tests/unit/orchestrator/test_old_catalogs.py`.

@@ -147,7 +147,8 @@ def test_delayed_uncordon_does_not_undo_a_later_cordon(cluster, page, server):
     time.sleep(MAX_TRANSIT_SECONDS)
 
     assert page.request.fetch(abandoned.value).status == 503
-    assert cluster.get_servers(server[:2])[server]["state"] == "cordoned"
+    states = {view["name"]: view["state"] for view in cluster.run_json("servers")}
+    assert states[server] == "cordoned"
 
 
 def test_part_of_an_operation_is_paused_while_its_other_region_is_down(cluster, page):
