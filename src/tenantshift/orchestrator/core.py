@@ -1,7 +1,7 @@
 """The parts of an orchestrator that every service builds on."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 
 from tenantshift.catalog.client import Catalog
 from tenantshift.catalog.keys import REGION, generate_id
@@ -18,6 +18,8 @@ from tenantshift.orchestrator.retention import Retention
 from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.protocol.admin import AppServerView
 from tenantshift.protocol.environment import Environment
+
+HEARTBEAT_POLL_SECONDS = 0.1
 
 
 class OrchestratorCore:
@@ -40,12 +42,26 @@ class OrchestratorCore:
         self.leases = Leases(catalog, self.fleet, settings.name, settings.rpc_address)
         self.engine = WorkflowEngine(environment, catalog.mirror, self.fleet, self.leases)
         self.commands = CommandSender(environment.network, self.fleet)
+        self._started_at = asyncio.get_running_loop().time()
         self.pending_releases = PendingReleases()
         self.problems = ProblemRegistry(self.fleet)
         self.problems.register_reporter(self.leases.list_problems)
 
     def generate_id(self, kind: str) -> str:
         return generate_id(kind, self.environment.get_wall_time(), self.environment.random)
+
+    async def wait_for_first_heartbeats(self, names: Collection[str] | None = None) -> None:
+        """Wait for the servers in `names` (default: all), unless their heartbeats are overdue.
+
+        After a restart of this process or of the catalog, live servers briefly look unavailable.
+        """
+        fleet, get_time = self.fleet, asyncio.get_running_loop().time
+        while get_time() < self._started_at + fleet.heartbeat_timeout_seconds and not all(
+            fleet.is_available(server)
+            for server in fleet.servers.values()
+            if names is None or server.name in names
+        ):
+            await asyncio.sleep(HEARTBEAT_POLL_SECONDS)
 
     async def run(self) -> None:
         retention = Retention(self.environment, self.settings, self.catalog)

@@ -92,6 +92,7 @@ class ServerAdmin:
         return self._build_view(name)
 
     async def remove_server(self, name: str) -> None:
+        await self._core.wait_for_first_heartbeats([name])
         await self._core.catalog.synchronize_mirror()
         if self._core.catalog.mirror.get_record(REMOVED_SERVERS[name]) is None:
             if name not in self._fleet.servers:  # Its caller stops the members of an unknown one.
@@ -156,6 +157,8 @@ class ServerAdmin:
     ) -> ServerRecord:
         """Wait for the server to apply a change. One that is down applies it when it returns."""
         get_server = partial(self._fleet.get_server, name)
+        if is_pending(get_server()):
+            await self._core.wait_for_first_heartbeats([name])
         try:
             async with asyncio.timeout(SERVER_TIMEOUT_SECONDS):
                 await self._core.catalog.mirror.wait_until(

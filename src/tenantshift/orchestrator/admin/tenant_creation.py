@@ -65,6 +65,10 @@ class TenantCreation:
 
     async def _create_tenants(self, requests: list[CreationRequest]) -> None:
         """Choose again for a tenant whose chosen server has meanwhile been drained or filled."""
+        named = {request.server for request in requests if request.server}
+        await self._core.wait_for_first_heartbeats(
+            named if all(request.server for request in requests) else None
+        )
         for _ in range(MAX_PLACEMENT_ATTEMPTS):
             for request in requests:
                 self.errors.pop(request.tenant, None)
@@ -93,7 +97,7 @@ class TenantCreation:
             found = await self._catalog.read_records(PLACEMENTS, list(self._requests))
 
     def _group_by_server(self, requests: list[CreationRequest]) -> dict[str, list[CreationRequest]]:
-        groups = defaultdict(list)
+        groups, refused = defaultdict(list), []
         unplaced = [request for request in requests if request.server is None]
         chosen = iter(choose_servers(self._core.fleet, unplaced) if unplaced else ())
         for request in requests:
@@ -107,11 +111,24 @@ class TenantCreation:
             elif server:
                 groups[server].append(request)
             else:
-                self.errors[request.tenant] = RefusedError(
-                    f"no active server has the capacity and labels for tenant {request.tenant}; "
-                    "add or uncordon a server"
-                )
+                refused.append(request)
+        if refused:
+            self._record_placement_errors(refused)
         return groups
+
+    def _record_placement_errors(self, requests: list[CreationRequest]) -> None:
+        """A refusal is final only if no unavailable server would take the tenant either."""
+        fleet = self._core.fleet
+        servers = choose_servers(fleet, requests, includes_unavailable=True)
+        for request, server in zip(requests, servers, strict=True):
+            message = f"no active server has the capacity and labels for tenant {request.tenant}"
+            if server and not fleet.accepts_tenants(fleet.servers[server]):
+                error: TenantshiftError = UnavailableError(
+                    f"{message}, except {server}, which is unavailable"
+                )
+            else:
+                error = RefusedError(f"{message}; add or uncordon a server")
+            self.errors[request.tenant] = error
 
     async def _create_on_server(self, group: tuple[str, list[CreationRequest]]) -> None:
         server, requests = group

@@ -1,7 +1,5 @@
 """The `rebalance` and `fill` operations, and the refill of a campaign."""
 
-import asyncio
-import contextlib
 from collections import ChainMap
 from collections.abc import Callable, Collection
 from dataclasses import replace
@@ -10,7 +8,7 @@ from functools import partial
 from tenantshift.catalog.keys import SERVERS
 from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
 from tenantshift.orchestrator.operations.records import OperationRecord
-from tenantshift.orchestrator.operations.scheduler import POLL_INTERVAL_SECONDS, MoveOptions
+from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.snapshot import PlanningSnapshot
 from tenantshift.orchestrator.operations.states import conclude_state
 from tenantshift.planner.balance import (
@@ -69,7 +67,7 @@ async def balance_servers(
         round_count = 0
         while round_count < MAX_SMALL_ROUNDS:
             rollback_count = context.history.rollback_counts[operation_id]
-            await _wait_for_heartbeats(context)
+            await context.core.wait_for_first_heartbeats()  # An empty plan would end the operation.
             had_running_moves = context.waiter.has_running_moves(
                 context.waiter.list_open_move_ids(operation_id)
             )
@@ -123,18 +121,6 @@ def _plan_around_failures(
     moves = [move for move in plan.moves if move.tenant not in delayed]
     reason = next(filter(None, (delayed.get(move.tenant) for move in plan.moves)), None)
     return Plan(moves, reason, is_delayed=len(moves) < len(plan.moves))
-
-
-async def _wait_for_heartbeats(context: OperationContext) -> None:
-    """After a restart of this process or of the catalog, live servers briefly look unavailable.
-
-    A plan without them could be empty, which would end the operation.
-    """
-    fleet = context.core.fleet
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout_at(context.started_at + fleet.heartbeat_timeout_seconds):
-            while not all(map(fleet.is_available, fleet.servers.values())):
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
 class BalanceOperationWorkflow(OperationWorkflow):

@@ -61,9 +61,13 @@ def describe_server(
     )
 
 
-def choose_servers(view: FleetView, requests: Sequence[CreationRequest]) -> list[str | None]:
+def choose_servers(
+    view: FleetView, requests: Sequence[CreationRequest], *, includes_unavailable: bool = False
+) -> list[str | None]:
     """Choose a server for each new tenant; None means that no server has capacity for it."""
     fleet = FleetArrays(describe_server(view, server) for server in view.servers.values())
+    if includes_unavailable:
+        fleet.is_active |= fleet.is_unavailable
     tenants = [(r.footprint.file_count, r.footprint.size_bytes, r.selector) for r in requests]
     return place_new_tenants(fleet, tenants)
 

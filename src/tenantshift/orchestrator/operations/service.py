@@ -97,6 +97,8 @@ class OperationService(OperationReader):
         self, operation_id: str, spec: admin.OperationSpec
     ) -> admin.OperationView:
         last_rebuild_id = None
+        if isinstance(spec, admin.RebuildSpec):  # Its order and `max_draining` are stored.
+            await self._core.wait_for_first_heartbeats()
         if not isinstance(spec, admin.MoveSpec):
             last_rebuild_id = await self._core.catalog.read_record(LAST_REBUILD_ID)
             await self._core.catalog.synchronize_mirror()
@@ -131,6 +133,7 @@ class OperationService(OperationReader):
         return operation
 
     async def preview_operation(self, spec: admin.OperationSpec) -> admin.PlanView:
+        await self._core.wait_for_first_heartbeats()
         return await submission.preview_operation(self._context, spec)
 
     async def control_operation(
@@ -172,7 +175,7 @@ class OperationService(OperationReader):
             case admin.MoveSpec():
                 # A move whose source is down now waits for it like any other operation.
                 with contextlib.suppress(*TRANSIENT_ERRORS):
-                    await self.preview_operation(spec)
+                    await submission.preview_operation(self._context, spec)
             case admin.RebuildSpec() | admin.DrainSpec():
                 submission.check_no_campaign(self._context, servers)
             case admin.FillSpec():

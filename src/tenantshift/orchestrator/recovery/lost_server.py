@@ -103,6 +103,7 @@ async def _refuse_running_postgres(core: OrchestratorCore, server: ServerRecord)
 
 async def _is_serving(core: OrchestratorCore, server: ServerRecord) -> bool:
     """A failed call proves nothing while the server's heartbeats say that it serves."""
+    await core.wait_for_first_heartbeats([server.name])
     get_time = asyncio.get_running_loop().time
     deadline = get_time() + 2 * core.fleet.heartbeat_timeout_seconds
     while get_time() < deadline:
