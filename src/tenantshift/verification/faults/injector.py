@@ -157,11 +157,12 @@ class FaultInjector:
         paths = sorted(process.data_directory.glob("tenants/*/seed-0*"))
         self._random.shuffle(paths)
         for path in paths:
+            if (tenant := self._tenants.get(path.parent.stem)) is None:
+                continue  # The rows of the overload fault's tenants are not checked here.
             with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
                 if content := file.read():
                     offset = self._random.randrange(len(content))
                     file.seek(offset)
                     file.write(bytes([content[offset] ^ 0xFF]))
-                    tenant = self._tenants[path.parent.stem]
                     self.violations += check_seeded_rows(self._cluster.get_endpoints(), [tenant])
                     return
