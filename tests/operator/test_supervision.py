@@ -12,8 +12,11 @@ import psutil
 import pytest
 
 import tenantshift
-from tenantshift.launcher.processes import find_processes, stop_processes
+from tenantshift.launcher.cluster import Cluster
+from tenantshift.launcher.deployment import read_deployment
+from tenantshift.launcher.processes import find_processes, is_process_running, stop_processes
 from tenantshift.launcher.state import StateDirectory
+from tenantshift.runtime.process_table import search_processes
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 from tenantshift.verification.polling import wait_until
 from tests.support.mounts import mount_file_system
@@ -92,7 +95,7 @@ def test_upgrade_replaces_the_supervisor_of_an_earlier_release(cluster, tmp_path
             assert_restarts(cluster.get_process("db-0-0"))
         finally:
             old.kill()
-            stop_processes(p for p in psutil.process_iter(["cmdline"]) if p.info["cmdline"] == argv)
+            stop_processes(search_processes(argv.__eq__))
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounts a file system")
@@ -117,3 +120,24 @@ def test_supervisor_starts_with_the_last_settings_if_the_file_is_refused(cluster
     with run_supervisor(cluster) as supervisor:
         assert "Using the settings of the last `up`" in supervisor.stderr.readline()
         assert_restarts(app_server)
+
+
+def test_up_continues_after_its_duplicate_of_a_running_process_has_exited(cluster, monkeypatch):
+    """extended-3: another program starts the process between the search and the start of `up`."""
+    cluster.start()
+    state = StateDirectory(cluster.state_directory)
+    (original,) = cluster.get_processes("catalog")
+    pid = original.find_process().pid
+    with state.acquire_lock():
+        launcher = Cluster(state, read_deployment(state))
+        with monkeypatch.context() as patch:
+            patch.setattr("tenantshift.launcher.cluster.find_processes", lambda _: {})
+            assert launcher.start_processes([original.name]) == [original.name]
+        (record,) = (item for item in launcher.file.processes if item.name == original.name)
+        duplicate = psutil.Process(record.pid)
+        wait_until(lambda: not is_process_running(duplicate), "the duplicate has exited")
+
+        launcher._check_processes()
+        launcher.wait_until_healthy(180, print)
+
+    assert record.pid == pid

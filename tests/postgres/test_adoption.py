@@ -4,9 +4,9 @@ import csv
 import json
 import subprocess
 
-import psutil
 import pytest
 
+from tenantshift.runtime.process_table import search_processes
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import (
@@ -121,8 +121,7 @@ def store_app_password(fleet):
 
 
 def assert_password_is_hidden(fleet, password):
-    processes = psutil.process_iter(["cmdline"])
-    assert not any(password in " ".join(process.info["cmdline"] or ()) for process in processes)
+    assert not search_processes(lambda argv: password in " ".join(argv))
     files = [path for path in fleet.state_directory.rglob("[!.]*") if path.is_file()]
     assert [path.name for path in files if password.encode() in path.read_bytes()] == [
         "credentials.json"

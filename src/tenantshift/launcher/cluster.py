@@ -65,7 +65,7 @@ class Cluster:
         self._deployment = deployment
         self.file = _build_cluster_file(state, deployment)
         self._processes: dict[str, psutil.Process] = {}
-        self._started_names: set[str] = set()
+        self._start_times: dict[str, float] = {}  # of the processes that this object started
         self._recovery_deadline = self._fallback_time = math.inf
         self.is_changing_addresses = False
         """Members on other hosts may be unable to become healthy before their own `restart`."""
@@ -118,7 +118,7 @@ class Cluster:
         self._processes[record.name] = start_process(
             record, directory if directory.is_dir() else self._state.path
         )
-        self._started_names.add(record.name)
+        self._start_times[record.name] = self._processes[record.name].create_time()
 
     def list_outdated_processes(self, prefixes: tuple[str, ...] = ("",)) -> list[str]:
         """Return the running processes whose flags with `prefixes` are not the current fleet's."""
@@ -192,10 +192,13 @@ class Cluster:
                 continue
             if record.name in self._state.list_stopped_names():
                 raise RefusedError(f"{record.name} was stopped by `tenantshift down`")
-            if record.name in self._started_names:
-                raise RefusedError(describe_exit(record))
-            if restarted := find_processes(self._state).get(record.name):  # By `supervise`.
-                self._processes[record.name] = restarted
+            other = find_processes(self._state).get(record.name)
+            if record.name in self._start_times:
+                if other is None or other.create_time() > self._start_times[record.name]:
+                    raise RefusedError(describe_exit(record))
+                del self._start_times[record.name]  # It was a duplicate of `other`.
+            if other:  # Usually `supervise` has restarted it.
+                self._processes[record.name] = other
             else:
                 self._start_process(record)  # It was already exiting when it was found.
 
@@ -205,7 +208,7 @@ class Cluster:
         for record in records:
             yield from _poll_check(self._check_process, record)
         registered = self._deployment.registered_servers
-        if any(r.server in registered and r.name in self._started_names for r in records):
+        if any(r.server in registered and r.name in self._start_times for r in records):
             time.sleep(HEARTBEAT_DELAY_SECONDS)
         self._recovery_deadline = time.monotonic() + RECOVERY_DELAY_SECONDS
         server_names = {record.server for record in records}

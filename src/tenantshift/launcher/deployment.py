@@ -12,7 +12,7 @@ from tenantshift.launcher.fleet import FleetConfig, ServerConfig
 from tenantshift.launcher.fleet_file import check_topology
 from tenantshift.launcher.layout import Deployment
 from tenantshift.launcher.postgres import check_poolers_stay
-from tenantshift.launcher.processes import find_processes, stop_processes
+from tenantshift.launcher.processes import stop_named_processes
 from tenantshift.launcher.state import StateDirectory, read_json_file
 from tenantshift.protocol.errors import InvalidRequestError
 
@@ -129,8 +129,7 @@ def add_server(deployment: Deployment, server: ServerConfig) -> None:
 def remove_server(state: StateDirectory, deployment: Deployment, name: str) -> None:
     """Stop the server's local members, and move their data directories aside."""
     members = [record for record in state.read_cluster_file().processes if record.server == name]
-    running = find_processes(state)
-    stop_processes(running[member.name] for member in members if member.name in running)
+    stop_named_processes(state, [member.name for member in members])
     for directory in filter(Path.exists, (Path(member.data_dir) for member in members)):
         state.removed_directory.mkdir(exist_ok=True)
         directory.replace(

@@ -7,7 +7,7 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import BinaryIO
 
@@ -16,35 +16,45 @@ import psutil
 from tenantshift.launcher.state import ProcessRecord, StateDirectory
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.runtime.data_directory import create_directory
+from tenantshift.runtime.process_table import (
+    EXIT_ERRORS,
+    exclude_forks,
+    list_descendants,
+    search_processes,
+)
 
 POLL_INTERVAL_SECONDS = 0.02
 TERMINATE_TIMEOUT_SECONDS = 15
 KILL_TIMEOUT_SECONDS = 60
 _NAME_FLAG = "--name="
-# psutil raises the second if a missing /proc/PID/stat exists again when it checks.
-_EXIT_ERRORS = (psutil.NoSuchProcess, FileNotFoundError)
 
 
 def find_processes(state: StateDirectory) -> dict[str, psutil.Process]:
     """Return the cluster's running processes by name.
 
     A process is recognized by its flags, not by a stored PID: somebody else may have restarted
-    it, and a PID can be reused.
+    it, and a PID can be reused. Of two with one name, the newer only waits for the other's lock.
     """
+    processes: dict[str, psutil.Process] = {}
+    for name, process in _list_named_processes(state):
+        processes.setdefault(name, process)
+    return processes
+
+
+def stop_named_processes(state: StateDirectory, names: Collection[str] | None = None) -> None:
+    """Stop `names` (default: all) with their duplicates, which would otherwise take over."""
+    named = _list_named_processes(state)
+    stop_processes(process for name, process in named if names is None or name in names)
+
+
+def _list_named_processes(state: StateDirectory) -> list[tuple[str, psutil.Process]]:
     cluster_flag = f"--credentials-file={state.credentials_file}"
-    psutil.process_iter.cache_clear()  # A cached process may have lost its PID to another.
-    matches = {
-        process.pid: process
-        for process in psutil.process_iter(["cmdline", "ppid"])
-        if cluster_flag in (process.info["cmdline"] or ())
-    }
-    return {
-        argument.removeprefix(_NAME_FLAG): process
-        for process in matches.values()
-        if process.info["ppid"] not in matches  # A forked worker has its parent's flags.
+    return [
+        (argument.removeprefix(_NAME_FLAG), process)
+        for process in exclude_forks(search_processes(lambda argv: cluster_flag in argv))
         for argument in process.info["cmdline"]
         if argument.startswith(_NAME_FLAG)
-    }
+    ]
 
 
 def start_process(record: ProcessRecord, working_directory: Path) -> psutil.Process:
@@ -86,7 +96,7 @@ def is_process_running(process: psutil.Process) -> bool:
         return process.is_running() and (
             process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
         )
-    except _EXIT_ERRORS:
+    except EXIT_ERRORS:
         return False
 
 
@@ -95,8 +105,7 @@ def stop_processes(processes: Iterable[psutil.Process]) -> None:
     parents = list(processes)
     tree = list(parents)
     for parent in parents:
-        with contextlib.suppress(*_EXIT_ERRORS):
-            tree += parent.children(recursive=True)
+        tree += list_descendants(parent)
     _send_signal(parents, signal.SIGTERM)
     _send_signal(tree, signal.SIGCONT)
     _wait_for_exit(parents, TERMINATE_TIMEOUT_SECONDS)
@@ -109,7 +118,7 @@ def stop_processes(processes: Iterable[psutil.Process]) -> None:
 def _send_signal(processes: list[psutil.Process], signal_number: signal.Signals) -> None:
     # Once psutil has seen a process exit, `send_signal` no longer checks for a reused PID.
     for process in processes:
-        with contextlib.suppress(*_EXIT_ERRORS):
+        with contextlib.suppress(*EXIT_ERRORS):
             if process.is_running():
                 process.send_signal(signal_number)
 

@@ -13,6 +13,7 @@ import tenantshift
 from tenantshift.launcher.processes import POLL_INTERVAL_SECONDS, is_process_running
 from tenantshift.launcher.state import StateDirectory, resolve_state_directory
 from tenantshift.runtime.data_directory import create_directory
+from tenantshift.runtime.process_table import search_processes
 
 START_TIMEOUT_SECONDS = 15.0
 """A supervisor without the supervisor file at this age is of a release that does not open it."""
@@ -53,15 +54,15 @@ def register_supervisor(state: StateDirectory) -> None:
 
 
 def _find_supervisors(state: StateDirectory) -> list[psutil.Process]:
-    psutil.process_iter.cache_clear()  # A cached process may have lost its PID to another.
+    def is_supervisor(argv: list[str]) -> bool:
+        return "supervise" in argv and any(Path(word).name == "tenantshift" for word in argv[:3])
+
     supervisors = []
-    for process in psutil.process_iter(["cmdline"]):
-        argv = process.info["cmdline"] or []
-        if "supervise" in argv and any(Path(word).name == "tenantshift" for word in argv[:3]):
-            with contextlib.suppress(psutil.Error):
-                is_python = Path(process.exe()).name.startswith("python")
-                if is_python and _get_state_path(process, argv) == state.path:
-                    supervisors.append(process)
+    for process in search_processes(is_supervisor):
+        with contextlib.suppress(psutil.Error, FileNotFoundError):
+            is_python = Path(process.exe()).name.startswith("python")
+            if is_python and _get_state_path(process, process.info["cmdline"]) == state.path:
+                supervisors.append(process)
     return [process for process in supervisors if process.pid != os.getpid()]
 
 
@@ -78,7 +79,7 @@ def find_outdated_supervisors(state: StateDirectory) -> list[psutil.Process]:
 
 
 def _is_outdated(state: StateDirectory, process: psutil.Process) -> bool:
-    with contextlib.suppress(psutil.Error):
+    with contextlib.suppress(psutil.Error, FileNotFoundError):
         while is_process_running(process):
             if any(file.path == str(state.supervisor_file) for file in process.open_files()):
                 return False

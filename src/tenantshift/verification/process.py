@@ -10,6 +10,12 @@ from pathlib import Path
 
 import psutil
 
+from tenantshift.runtime.process_table import (
+    EXIT_ERRORS,
+    exclude_forks,
+    list_descendants,
+    search_processes,
+)
 from tenantshift.verification.endpoints import ProcessEntry
 from tenantshift.verification.polling import wait_until
 
@@ -19,7 +25,7 @@ def is_process_alive(process: psutil.Process) -> bool:
     try:
         is_zombie = process.status() == psutil.STATUS_ZOMBIE and process.num_threads() <= 1
         return process.is_running() and not is_zombie
-    except psutil.NoSuchProcess:
+    except EXIT_ERRORS:
         return False
 
 
@@ -45,15 +51,8 @@ class ClusterProcess:
 
     def find_process(self) -> psutil.Process | None:
         if self._process is None or not is_process_alive(self._process):
-            psutil.process_iter.cache_clear()  # A cached process may have lost its PID to another.
-            matches = {
-                process.pid: process
-                for process in psutil.process_iter(["cmdline", "ppid"])
-                if process.info["cmdline"] == self._argv
-            }
-            # A forked worker has the argv of its parent.
-            roots = (item for item in matches.values() if item.info["ppid"] not in matches)
-            self._process = next(roots, None)
+            matches = exclude_forks(search_processes(lambda argv: argv == self._argv))
+            self._process = next(iter(matches), None)
         return self._process
 
     def is_running(self) -> bool:
@@ -61,10 +60,8 @@ class ClusterProcess:
 
     def list_process_tree(self) -> list[psutil.Process]:
         """Returns the process and its descendants, or nothing if it is not running."""
-        with contextlib.suppress(psutil.NoSuchProcess):
-            if process := self.find_process():
-                return [process, *process.children(recursive=True)]
-        return []
+        process = self.find_process()
+        return [process, *list_descendants(process)] if process else []
 
     def kill(self, signal_number: signal.Signals = signal.SIGKILL) -> None:
         """Signals only the main process, as the OOM killer does, and waits for its exit.
@@ -135,20 +132,20 @@ class ClusterProcess:
     def _pause_and_confirm(self) -> bool:
         self.pause()  # Repeated, because a child can be forked during the previous signal.
         inactive_statuses = (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
-        with contextlib.suppress(psutil.NoSuchProcess):
+        with contextlib.suppress(*EXIT_ERRORS):
             return all(item.status() in inactive_statuses for item in self.list_process_tree())
         return False
 
 
 def _is_running_postgres(process: psutil.Process) -> bool:
-    with contextlib.suppress(psutil.NoSuchProcess):
+    with contextlib.suppress(*EXIT_ERRORS):
         return process.name() == "postgres" and process.status() != psutil.STATUS_STOPPED
     return False
 
 
 def _send_signal(processes: list[psutil.Process], signal_number: signal.Signals) -> None:
     for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
+        with contextlib.suppress(*EXIT_ERRORS):
             process.send_signal(signal_number)
 
 

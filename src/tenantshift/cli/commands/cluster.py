@@ -23,7 +23,7 @@ from tenantshift.launcher.deployment import (
 from tenantshift.launcher.fleet_file import read_fleet_file
 from tenantshift.launcher.layout import Deployment
 from tenantshift.launcher.peers import adopt_ports, fetch_host_states
-from tenantshift.launcher.processes import find_processes, stop_processes
+from tenantshift.launcher.processes import find_processes, stop_named_processes
 from tenantshift.launcher.secret_files import create_local_secrets
 from tenantshift.launcher.supervision import (
     InstallationMonitor,
@@ -154,7 +154,7 @@ def supervise_fleet(
             is_healthy = _supervise_processes(session, is_healthy)
             time.sleep(SUPERVISOR_INTERVAL_SECONDS)
     except KeyboardInterrupt:
-        stop_processes(find_processes(session.state).values())
+        stop_named_processes(session.state)
 
 
 def _start_supervised_fleet(
@@ -222,7 +222,7 @@ def stop_fleet(session: CommandSession, selection: ProcessesArgument = None) -> 
         with contextlib.suppress(TenantshiftError, OSError):  # `down` works without cluster.json.
             session.state.mark_stopped(_select_processes(session, None))
         running = find_processes(session.state)
-    stop_processes(running.values())
+    stop_named_processes(session.state, running)
     session.print_result(
         {"stopped": sorted(running)},
         f"Stopped {format_count(len(running), 'process')} of {session.state.path}.",
@@ -271,7 +271,7 @@ def _restart_processes(
             if name in names:
                 cluster.check_redundancy(name)
                 if not replace_supervisor(process, cluster.file.processes, name):
-                    stop_processes([process])
+                    stop_named_processes(session.state, [name])
         cluster.start_processes(names)
         cluster.wait_until_healthy(timeout_seconds, session.print_note)
     _warn_of_tolerated_problem(session, cluster)
