@@ -205,6 +205,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore with `--bump-revision` goes unnoticed](etcd-bumped-revision.md)
 - [A failing etcd member blocks the other two](etcd-failing-member.md)
 - [The etcd supervisor loses confirmed writes, or sets an intact directory aside](etcd-lost-writes.md)
+- [extended-1: A restarted orchestrator answered that no server has the capacity](extended-1-first-heartbeats.md)
+- [extended-2: The fault harness raised `KeyError`](extended-2-corrupted-overload-tenant.md)
+- [extended-3: A PostgreSQL instance had two supervisors](extended-3-duplicate-process.md)
 - [failover-1: A diverged standby confirmed commits that it did not have](failover-1-diverged-standby-confirms-commits.md)
 - [failover-2: A preallocated WAL segment made an intact primary look damaged](failover-2-preallocated-segment.md)
 - [A stall of 0.8 s replaces a healthy primary (journal 32)](first-stall-of-a-primary.md)
