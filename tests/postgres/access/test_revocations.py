@@ -413,23 +413,48 @@ def test_login_that_is_dropped_soon_after_its_creation_gains_no_access(cluster, 
         tenant.execute(TARGET, "DROP ROLE {0}_analyst")
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(reason="pooler-2", raises=AssertionError)
-def test_revoked_owner_of_an_unmanaged_database_gains_no_access(cluster, tenant):
-    tenant.execute(TARGET, f"CREATE ROLE {{0}}_other {LOGIN}")
+@pytest.mark.parametrize(
+    ("use", "revocation"),
+    [
+        ("owner", "NOLOGIN"),
+        ("owner", "VALID UNTIL '2000-01-01'"),
+        ("grantee", "NOLOGIN"),
+        ("tenant owner", "NOLOGIN"),
+    ],
+)
+def test_revoked_login_of_another_database_blocks_a_move(cluster, tenant, use, revocation):
+    """pooler-2."""
+    role = f"{tenant.name}_other"
+    for server in (SOURCE, TARGET):
+        tenant.execute(server, f"CREATE ROLE {role} {LOGIN}")
     try:
-        tenant.execute(
-            SOURCE,
-            f"CREATE ROLE {{0}}_other {LOGIN}",
-            "CREATE DATABASE {0}_other OWNER {0}_other",
-            f"CREATE ROLE {{0}}_analyst {LOGIN}",
-        )
-        with connect_to_server(cluster, SOURCE) as connection:
-            query = PUBLIC_LOGIN_QUERY.format(tenant.name)
-            wait_until(lambda: connection.execute(query).rowcount, "the logins are listed")
-        tenant.execute(SOURCE, "ALTER ROLE {0}_other NOLOGIN", "DROP ROLE {0}_analyst")
-        if cluster.run_command("move", tenant.name, f"--to={TARGET}").returncode == 0:
-            assert not can_log_in(tenant, TARGET, "{0}_other")
+        if use == "tenant owner":
+            AdoptedTenant(cluster, owner=role)
+        elif use == "owner":
+            tenant.execute(SOURCE, f"CREATE DATABASE {role} OWNER {role}")
+        else:
+            tenant.execute(
+                SOURCE, f"CREATE DATABASE {role}", f"GRANT ALL ON DATABASE {role} TO {role}"
+            )
+        tenant.execute(SOURCE, f"ALTER ROLE {role} {revocation}")
+
+        plan = cluster.run_json("move", tenant.name, f"--to={TARGET}", "--dry-run")
+        assert role in str(plan["blocked_reason"])
+        tenant.assert_move_is_refused(f'ALTER ROLE "{role}" NOLOGIN')
+        cluster.run_json("tenant", "roles", tenant.name, f"--exclude={role}")
+        tenant.move()
     finally:
-        tenant.execute(SOURCE, "DROP DATABASE IF EXISTS {0}_other")
-        tenant.execute(TARGET, "DROP ROLE {0}_other")
+        tenant.execute(SOURCE, f"DROP DATABASE IF EXISTS {role}")
+        tenant.execute(TARGET, f"DROP ROLE {role}")
+
+
+def test_suspension_of_another_tenant_blocks_no_move(cluster, tenant):
+    """The suspension ends on another server, so the source keeps a role without LOGIN."""
+    suspended, later = AdoptedTenant(cluster), AdoptedTenant(cluster)
+    suspended.execute(SOURCE, "ALTER ROLE {0} NOLOGIN")
+    tenant.move()
+    suspended.move()
+    suspended.execute(TARGET, "ALTER ROLE {0} LOGIN")
+    later.move()
+    suspended.execute(SOURCE, "ALTER ROLE {0} LOGIN")
+    tenant.move(SOURCE)  # The suspension has not entered this tenant's history.

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tenantshift.postgres.access.private_groups import find_private_groups
 from tenantshift.postgres.access.role_history import read_history
+from tenantshift.postgres.access.suspended_logins import list_suspended_logins
 from tenantshift.postgres.catalog_text import has_invalid_bytes
 from tenantshift.postgres.schema.privileges import parse_setting
 from tenantshift.postgres.schema.properties import read_properties
@@ -162,6 +163,8 @@ async def read_all_roles(
     if access.roles:
         roles = await read_database_roles(server, database, access.roles)
     history = await read_history(server, database, roles, access.is_public)
+    if access.is_public:
+        history = replace(history, suspended_names=await list_suspended_logins(server, database))
     private_groups = await find_private_groups(server, database, roles)
     return replace(roles, history=history, private_groups=private_groups)
 

@@ -30,14 +30,14 @@ PUBLIC_LOGINS_TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.public_logins (
 """The logins that belong to no database. A revoked one enters the history of every database."""
 ANY_DIGEST = "*"
 
-_CAN_LOG_IN = "(rolcanlogin AND coalesce(rolvaliduntil > now(), true))"
-_IS_DISABLED = "EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = r.oid AND is_disabled)"
-_EXCLUDED_NAMES = """
+CAN_LOG_IN = "(rolcanlogin AND coalesce(rolvaliduntil > now(), true))"
+IS_DISABLED = "EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = r.oid AND is_disabled)"
+EXCLUDED_NAMES = """
 SELECT role_name FROM tenantshift.logins JOIN pg_database ON oid = database_oid
 WHERE datname = %s AND NOT is_carried
 """
 _IS_REVOKED_NAME = f"""NOT EXISTS (
-    SELECT FROM pg_authid r WHERE rolname = role_name AND ({_CAN_LOG_IN} OR {_IS_DISABLED}))"""
+    SELECT FROM pg_authid r WHERE rolname = role_name AND ({CAN_LOG_IN} OR {IS_DISABLED}))"""
 # It adds the revocations that are not stored yet, and the database's dropped clients.
 _HISTORY_ROWS = f"""pg_database d CROSS JOIN LATERAL (
     SELECT role_name, digest, is_revoked FROM tenantshift.role_history WHERE database_oid = d.oid
@@ -50,12 +50,12 @@ _READ_QUERY = f"""
 SELECT DISTINCT role_name, entries.*
 FROM {_HISTORY_ROWS} LEFT JOIN pg_authid r ON rolname = role_name, LATERAL (
     SELECT digest, digest <> '' AND CASE
-        WHEN {_CAN_LOG_IN} THEN digest NOT IN ('{ANY_DIGEST}', {PASSWORD_DIGEST})
-        ELSE is_revoked OR NOT {_IS_DISABLED} END
+        WHEN {CAN_LOG_IN} THEN digest NOT IN ('{ANY_DIGEST}', {PASSWORD_DIGEST})
+        ELSE is_revoked OR NOT {IS_DISABLED} END
     UNION ALL SELECT '{ANY_DIGEST}', true
-    WHERE digest <> '' AND NOT is_revoked AND {_CAN_LOG_IN} IS NOT TRUE AND NOT {_IS_DISABLED}
+    WHERE digest <> '' AND NOT is_revoked AND {CAN_LOG_IN} IS NOT TRUE AND NOT {IS_DISABLED}
     ) entries
-WHERE datname = %s AND role_name NOT IN ({_EXCLUDED_NAMES}) ORDER BY 1, 2
+WHERE datname = %s AND role_name NOT IN ({EXCLUDED_NAMES}) ORDER BY 1, 2
 """
 _RECORD_MEMBERS_QUERY = """
 INSERT INTO tenantshift.owner_members
@@ -69,11 +69,11 @@ WHERE datname = %s
 """
 _OTHER_ROLES_QUERY = f"""
 SELECT rolname FROM pg_authid r
-WHERE oid >= 16384 AND NOT {_IS_DISABLED} AND rolname NOT IN ({_EXCLUDED_NAMES}) ORDER BY 1
+WHERE oid >= 16384 AND NOT {IS_DISABLED} AND rolname NOT IN ({EXCLUDED_NAMES}) ORDER BY 1
 """
 _RECORD_QUERY = f"""
 INSERT INTO tenantshift.role_history
-SELECT d.oid, rolname, CASE WHEN {_CAN_LOG_IN} THEN {PASSWORD_DIGEST} ELSE '' END, false
+SELECT d.oid, rolname, CASE WHEN {CAN_LOG_IN} THEN {PASSWORD_DIGEST} ELSE '' END, false
 FROM pg_database d, pg_authid WHERE datname = %s AND rolname = ANY(%s::name[])
 ON CONFLICT DO NOTHING RETURNING 1
 """
@@ -93,12 +93,12 @@ _IS_TENANT_ROLE = """EXISTS (
 _FORGET_REVOCATIONS_QUERY = f"""
 DELETE FROM tenantshift.role_history USING pg_authid
 WHERE rolname = role_name AND rolname = ANY(%s::name[]) AND digest = '{ANY_DIGEST}'
-    AND {_CAN_LOG_IN} RETURNING 1
+    AND {CAN_LOG_IN} RETURNING 1
 """
 _RECORD_PUBLIC_LOGINS_QUERY = f"""
 INSERT INTO tenantshift.public_logins
 SELECT role_name FROM unnest(%s::name[]) role_name JOIN pg_authid ON rolname = role_name
-WHERE {_CAN_LOG_IN} AND NOT {_IS_TENANT_ROLE} ORDER BY 1 ON CONFLICT DO NOTHING RETURNING 1
+WHERE {CAN_LOG_IN} AND NOT {_IS_TENANT_ROLE} ORDER BY 1 ON CONFLICT DO NOTHING RETURNING 1
 """
 _RECORD_REVOCATIONS_STATEMENT = f"""
 WITH removed AS (
@@ -112,7 +112,7 @@ ORDER BY 1, 2 ON CONFLICT DO NOTHING
 _REVOKED_LOGINS_QUERY = f"""
 SELECT rolname FROM pg_authid JOIN unnest(%s::name[], %s::text[]) revoked(name, digest)
     ON name = rolname AND digest IN ('{ANY_DIGEST}', {PASSWORD_DIGEST})
-WHERE {_CAN_LOG_IN} ORDER BY 1
+WHERE {CAN_LOG_IN} ORDER BY 1
 """
 
 
@@ -129,7 +129,7 @@ async def read_history(
     server: PostgresServer, database: str, current: DatabaseRoles, has_public_access: bool
 ) -> RoleHistory:
     rows = await server.fetch_rows(_READ_QUERY, database, database)
-    query = f"{_MEMBERS_QUERY} EXCEPT {_EXCLUDED_NAMES}"
+    query = f"{_MEMBERS_QUERY} EXCEPT {EXCLUDED_NAMES}"
     members = await server.fetch_column(query, database, database)
     names = _select_valid_names([*members, *(name for name, _, _ in rows)])
     former_names = names - {role.name for role in current.roles}
@@ -211,16 +211,17 @@ async def delete_orphaned_history(server: PostgresServer) -> None:
         "DELETE FROM tenantshift.role_history "
         "WHERE database_oid NOT IN (SELECT oid FROM pg_database)",
         "DELETE FROM tenantshift.owner_members WHERE owner_oid NOT IN ("
-        f"SELECT oid FROM pg_authid r WHERE NOT {_IS_DISABLED})",
+        f"SELECT oid FROM pg_authid r WHERE NOT {IS_DISABLED})",
     )
 
 
 async def refuse_revoked_logins(server: PostgresServer, required: DatabaseRoles) -> None:
     """Only PUBLIC's privileges matter: a role with any other access is compared as a whole."""
     roles, history = {role.name: role for role in required.roles}, required.history
+    suspended = [(name, ANY_DIGEST) for name in history.suspended_names]
     revoked = [
         (name, digest)
-        for name, digest in history.revoked_logins
+        for name, digest in (*history.revoked_logins, *suspended)
         if name not in roles or roles[name].kind is not RoleKind.TENANT
     ]
     if not history.has_public_access:

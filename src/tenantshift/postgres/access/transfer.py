@@ -14,6 +14,7 @@ from tenantshift.postgres.access.indirect_roles import IndirectAccess, find_indi
 from tenantshift.postgres.access.logins import read_logins, record_logins, store_logins
 from tenantshift.postgres.access.private_groups import find_private_groups
 from tenantshift.postgres.access.registry import RoleRegistry
+from tenantshift.postgres.access.suspended_logins import list_suspended_logins
 from tenantshift.postgres.databases import DatabaseNames
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.roles import (
@@ -73,6 +74,7 @@ class AccessExport:
         self._poolers: list[PoolerInstance] = []
         self._indirect_access = IndirectAccess({}, is_public=False)
         self._other_roles: list[str] | None = None  # read once, because other tenants add to them
+        self._suspended_names: list[str] = []  # read before each cutover, outside the write pause
         self._private_groups = PrivateGroups()
         self._sent: TenantAccess | None = None
         self._is_confirmed = False  # The target has stored `_sent`.
@@ -88,6 +90,8 @@ class AccessExport:
                 )
             self._is_prepared = True
             self._is_confirmed = False  # The import's database exists only now.
+        if self._indirect_access.is_public:
+            self._suspended_names = await list_suspended_logins(server, database)
         await self.send_changes()
 
     async def send_changes(self) -> None:
@@ -113,7 +117,9 @@ class AccessExport:
         if self._other_roles is None:
             self._private_groups = await find_private_groups(server, database, roles)
             self._other_roles = await role_history.list_other_roles(server, database, roles)
-        history = replace(history, other_names=self._other_roles)
+        history = replace(
+            history, other_names=self._other_roles, suspended_names=self._suspended_names
+        )
         if self._origin is None:
             copy, server_name = self._move.source_copy, self._move.source.name
             self._origin = await self._names.read_successor_origin(copy, server_name)

@@ -182,6 +182,7 @@ class RoleHistory(Struct, frozen=True):
     has_public_access: bool = False  # Every login role can use some of its data.
     other_names: list[str] = []  # of the source's roles that are in none of its groups
     rotations: dict[str, list[str]] = {}  # as from `read_rotations`
+    suspended_names: list[str] = []  # as from `list_suspended_logins`
 
 
 class PrivateGroups(Struct, frozen=True):
