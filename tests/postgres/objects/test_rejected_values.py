@@ -13,6 +13,10 @@ VALUES = """ST_MakeLine(ST_Point(1, 2, 4326))::geometry(LineString, 4326) AS lin
     ST_MakeLine(ST_Point(1, 2))::geography AS route, circle(point(0.1, '-0'), -1e-300) AS area,
     xmlelement(name note, chr(1), 'é') AS note, ARRAY[ST_MakeLine(ST_Point(1, 2))] AS lines,
     ROW(ST_MakeLine(ST_Point(1, 2)))::shape_row AS line_row"""
+OWN_REFERENCE_SYSTEM = (
+    "INSERT INTO spatial_ref_sys "
+    "SELECT {}, 'it''s é', NULL, srtext, proj4text FROM spatial_ref_sys WHERE srid = 4269"
+)
 NESTED_VALUES = {
     "line": "shape_range(ST_MakeLine(ST_Point(1, 2)), NULL)",
     "circle": "ARRAY[circle(point(0, 0), -1)]",
@@ -59,10 +63,34 @@ def test_geography_finds_its_reference_system(servers):
     DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")
 
 
-@pytest.mark.xfail(reason="schema-1", strict=True, raises=AssertionError)
-def test_geography_with_the_tenants_own_reference_system_moves(servers):
+@pytest.mark.parametrize("column_type", ["geography", "geography(Point, 990001)"])
+def test_geography_with_the_tenants_own_reference_system_moves(servers, column_type):
     script = f"""{SETUP.format("NULL::geography AS location")}
-    INSERT INTO spatial_ref_sys SELECT 990001, auth_name, auth_srid, srtext, proj4text
-        FROM spatial_ref_sys WHERE srid = 4269;
-    INSERT INTO sample VALUES (2, ST_Point(1, 2, 990001))"""
+    {OWN_REFERENCE_SYSTEM.format(990001)};
+    ALTER TABLE sample ALTER location TYPE {column_type}, ADD locations geography[];
+    INSERT INTO sample VALUES (2, ST_Point(1, 2, 990001), ARRAY[ST_Point(3, 4, 990001)])"""
+    pair = DatabasePair(servers, parse_case(script))
+    pair.assert_move_succeeds("dump")
+    pair.assert_equal()
+
+
+def test_large_materialized_view_finds_its_reference_system(servers):
+    script = f"""{SETUP.format("2 AS value")}
+    CREATE MATERIALIZED VIEW site AS
+        SELECT ST_Point(1, 2, 4269)::geography, repeat('x', 1000) FROM generate_series(1, 20000)"""
     DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")
+
+
+def test_reference_system_that_is_added_during_a_move_precedes_its_values(servers):
+    script = (
+        SETUP.format("NULL::geography AS location") + "ALTER TABLE sample ADD PRIMARY KEY (id);"
+    )
+    script += "INSERT INTO sample SELECT generate_series(2, 3000);"
+    script += "GRANT ALL ON spatial_ref_sys TO tenant_owner"
+    pair = DatabasePair(servers, parse_case(script))
+    with pair.pause_before_freeze("stream") as operation_id:
+        pair.write_to_both(OWN_REFERENCE_SYSTEM.format(990002))
+        pair.write_to_both("INSERT INTO sample VALUES (0, ST_Point(1, 2, 990002))")
+    move = pair.finish_move(operation_id)
+    assert move["phase"] == "succeeded", move["error"]
+    pair.assert_equal()

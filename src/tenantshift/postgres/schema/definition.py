@@ -23,6 +23,7 @@ from tenantshift.postgres.schema.maintain_privilege import (
     omit_maintain_privilege,
 )
 from tenantshift.postgres.schema.properties import DatabaseProperties
+from tenantshift.postgres.schema.reference_systems import build_reference_system_scripts
 from tenantshift.postgres.schema.schema_roles import SchemaRole, create_normalizer
 from tenantshift.postgres.schema.script import DumpEntry, has_storage_setting, split_entries
 from tenantshift.postgres.server import PostgresServer
@@ -93,6 +94,7 @@ async def build_definition(
     await session.execute("SET LOCAL quote_all_identifiers = on")
     ending = f"\n{await build_correction_script(session)}{REACTIVATION_SCRIPT}"
     amendments = await read_amendments(session)
+    row_scripts = await build_reference_system_scripts(session)
     await session.execute("RESET quote_all_identifiers")
     index_orders = [] if has_storage_setting(script) else await read_index_orders(session)
     encoding = session.info.encoding
@@ -105,6 +107,7 @@ async def build_definition(
         ordered = delay_array_constants(dumped)
         dumped, constant_script = (ordered, b"") if ordered else replace_array_constants(dumped)
         dumped = order_indexes(dumped, index_orders)
+        dumped = [e._replace(text=e.text + row_scripts.get(e.address, b"")) for e in dumped]
         amendments.attach_extension_stubs(dumped)
         entries = [
             RestoreEntry(

@@ -57,9 +57,13 @@ class RowCopier:
         await self.replace_tables([t for t in tables if t.target_name in cleared_names])
 
     async def replace_tables(self, tables: Sequence[SqlTable]) -> None:
-        for table, *_ in _group_by_target(tables):
-            await self._sender.add_step(ClearTable(table.target_name, table))
-        await self._copy_tables(tables)
+        """Extensions' tables are complete first, because an input function can read them."""
+        first_names = {table.target_name for table in tables if table.is_extension_member}
+        for is_first in (True, False):
+            selected = [t for t in tables if (t.target_name in first_names) == is_first]
+            for table, *_ in _group_by_target(selected):
+                await self._sender.add_step(ClearTable(table.target_name, table))
+            await self._copy_tables(selected)
 
     async def _copy_tables(self, tables: Sequence[SqlTable]) -> None:
         """The largest table comes first, so that its indexes are built while the others load."""
@@ -104,7 +108,7 @@ class RowCopier:
                 await self._sender.add_step(step, sum(map(len, keys)))
                 self._sender.expect_result(table.name, f"{len(keys)} deleted rows")
         failed_tables = []
-        for table in tables:
+        for table in sorted(tables, key=lambda t: not t.is_extension_member):  # as in a replacement
             for rows in changes.iterate_new_rows(table.name):
                 if not await self._copy_new_rows(table, changes.locator_kinds, rows):
                     self._tables_with_unreliable_index.add(table.name)
