@@ -217,6 +217,14 @@ class RoleConflict(NamedTuple):
     fix: str
 
 
+class MembershipGrant(NamedTuple):
+    """A row of `pg_auth_members`. From PostgreSQL 16, a membership has one for each grantor."""
+
+    group: str
+    grantor: str  # empty for the bootstrap superuser, as which every superuser grants and revokes
+    options: list[str]  # those of ADMIN, INHERIT and SET that are true
+
+
 class DatabaseRole(Struct, frozen=True):
     name: str
     attributes: str  # as in CREATE ROLE
@@ -228,6 +236,7 @@ class DatabaseRole(Struct, frozen=True):
     comment: str | None = None
     valid_until: str = "infinity"  # of the password
     server_rights: list[str] = []  # its own and those of its groups; they reach other databases
+    grants: list[MembershipGrant] = []  # of `memberships`
     kind: RoleKind = RoleKind.TENANT
 
     @property

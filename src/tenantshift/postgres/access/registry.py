@@ -13,6 +13,7 @@ import structlog
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.access import departures, password_changes, role_history
 from tenantshift.postgres.access.absent_roles import AbsentRoles, choose_definition
+from tenantshift.postgres.access.grantors import restore_grantors
 from tenantshift.postgres.access.indirect_roles import list_unattached_logins
 from tenantshift.postgres.access.logins import delete_orphaned_logins, record_logins, store_logins
 from tenantshift.postgres.access.private_groups import refuse_merged_groups
@@ -204,7 +205,8 @@ class RoleRegistry:
             await self._alter_roles(*revocations)
         public_roles = {r.name: r for r in required.roles if r.kind is RoleKind.PUBLIC}
         await self._replace_disabled_roles(roles | public_roles)
-        await role_sql.provide_roles(self._server, required.roles)
+        created_names = await role_sql.provide_roles(self._server, required.roles)
+        await restore_grantors(self._server, required.roles, created_names)
         await self._replace_passwords(copy, roles)
         await self._server.execute(departures.build_confirmation_statement(roles))
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from tenantshift.postgres.databases import TEMPLATE_PREFIX
+from tenantshift.postgres.databases import TEMPLATE_PREFIX, parse_database_name
 from tenantshift.postgres.server import PostgresServer
 
 _USING_DATABASES_QUERY = f"""
@@ -32,3 +32,9 @@ async def find_using_databases(
     """Return a database that uses each of `names`, where there is one."""
     arguments = list(ignored_databases), list(names), includes_groups
     return dict(await server.fetch_rows(_USING_DATABASES_QUERY, *arguments))
+
+
+async def list_inactive_databases(server: PostgresServer) -> list[str]:
+    """Return the imports and retired copies, whose roles are current on another server."""
+    names = await server.fetch_column("SELECT datname FROM pg_database")
+    return [name for name in names if parse_database_name(name)]

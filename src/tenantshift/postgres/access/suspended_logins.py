@@ -5,9 +5,9 @@ The names enter no tenant's history, which would outlast the suspension.
 """
 
 from tenantshift.postgres.access.role_history import CAN_LOG_IN, EXCLUDED_NAMES, IS_DISABLED
-from tenantshift.postgres.access.role_uses import find_using_databases
+from tenantshift.postgres.access.role_uses import find_using_databases, list_inactive_databases
 from tenantshift.postgres.catalog_text import has_invalid_bytes
-from tenantshift.postgres.databases import BUILT_IN_DATABASES, parse_database_name
+from tenantshift.postgres.databases import BUILT_IN_DATABASES
 from tenantshift.postgres.schema.roles import INTERNAL_ROLE_PREFIX
 from tenantshift.postgres.server import PostgresServer
 
@@ -22,11 +22,9 @@ WHERE NOT ({CAN_LOG_IN} OR {IS_DISABLED} OR rolsuper)
 
 
 async def list_suspended_logins(server: PostgresServer, database: str) -> list[str]:
-    """Imports and retired copies are ignored, because their roles are current on another server."""
     names = await server.fetch_column(_CANDIDATES_QUERY, database)
     if not (names := [name for name in names if not has_invalid_bytes(name)]):
         return []
-    databases = await server.fetch_column("SELECT datname FROM pg_database")
     ignored = [server.maintenance_database, *BUILT_IN_DATABASES]
-    ignored += filter(parse_database_name, databases)
+    ignored += await list_inactive_databases(server)
     return sorted(await find_using_databases(server, names, ignored))

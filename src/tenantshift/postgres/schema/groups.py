@@ -11,18 +11,22 @@ from tenantshift.postgres.server import PostgresServer
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import RoleKind
 
+# From PostgreSQL 16, a superuser's plain REVOKE removes only the bootstrap superuser's grant.
+_IS_VERSION_16 = "current_setting('server_version_num')::int >= 160000"
+_REVOCATION = f"""format('REVOKE %%I FROM %%I', g.rolname, m.rolname) || CASE
+    WHEN grantor <> 10 AND {_IS_VERSION_16} THEN ' GRANTED BY ' || grantor::regrole ELSE '' END"""
 # Uncarried members of a privileged role, and uncarried groups of a carried one.
 # `DatabaseRole.find_conflict` reports the groups with server-wide rights.
 # A group that another database already uses is shared, and has other tenants' members too, but not
 # those that the source knows to be outside it.
 _ADDITIONAL_MEMBERS_QUERY = f"""
-SELECT format('REVOKE %%I FROM %%I', g.rolname, m.rolname), is_outdated
-FROM (SELECT roleid, member, false AS is_outdated
+SELECT {_REVOCATION}, is_outdated
+FROM (SELECT roleid, member, grantor, false AS is_outdated
       FROM pg_auth_members JOIN pg_authid g ON g.oid = roleid
       WHERE rolname = ANY(%s::name[]) AND pg_get_userbyid(member) <> ALL(%s::name[])
           AND (pg_get_userbyid(member) = ANY(%s::name[])
               OR NOT {ROLE_USE_CONDITION.format("(g.oid)")})
-      UNION SELECT roleid, member,
+      UNION SELECT roleid, member, grantor,
           EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = roleid AND is_disabled)
       FROM pg_auth_members JOIN pg_authid m ON m.oid = member,
           LATERAL (SELECT * FROM pg_authid WHERE oid = roleid OFFSET 0) g
@@ -31,6 +35,14 @@ FROM (SELECT roleid, member, false AS is_outdated
           AND NOT {ROLE_USE_CONDITION.format("(g.oid), (m.oid)")}
     ) memberships JOIN pg_authid g ON g.oid = roleid JOIN pg_authid m ON m.oid = member
 WHERE NOT (m.rolsuper OR m.rolcreaterole OR starts_with(m.rolname, '{INTERNAL_ROLE_PREFIX}'))
+"""
+# From PostgreSQL 16, a role with CREATEROLE can grant itself only the groups that it administers.
+_ADDITIONAL_MANAGERS_QUERY = f"""
+SELECT g.rolname, m.rolname, {_REVOCATION}
+FROM pg_auth_members JOIN pg_authid g ON g.oid = roleid JOIN pg_authid m ON m.oid = member
+WHERE {_IS_VERSION_16} AND g.rolname = ANY(%s::name[]) AND m.rolcreaterole AND NOT m.rolsuper
+    AND NOT pg_has_role(m.oid, g.oid, 'MEMBER WITH ADMIN OPTION')
+    AND (m.rolname = ANY(%s::name[]) OR NOT {ROLE_USE_CONDITION.format("(g.oid)")})
 """
 # A group with a common member is one group. Otherwise two customers may have chosen one name.
 _GROUP_MEMBERS_QUERY = f"""
@@ -61,11 +73,18 @@ async def refuse_additional_members(server: PostgresServer, required: DatabaseRo
         tenant_names,
         names,
     )
-    if fixes := [statement for statement, is_outdated in rows if not is_outdated]:
+    fixes = [statement for statement, is_outdated in rows if not is_outdated]
+    memberships = {(group, role.name) for role in required.roles for group, _ in role.memberships}
+    for group, member, statement in await server.fetch_rows(
+        _ADDITIONAL_MANAGERS_QUERY, required.privileged_names, [*names, *nonmembers]
+    ):
+        if (group, member) not in memberships:
+            fixes.append(statement)
+    if fixes:
         raise RefusedError(
             f"on the target, other roles would have access: run {'; '.join(fixes[:10])}"
         )
-    return [statement for statement, _ in rows]
+    return [f"{statement} CASCADE" for statement, _ in rows]
 
 
 async def _refuse_name_collisions(server: PostgresServer, required: DatabaseRoles) -> None:

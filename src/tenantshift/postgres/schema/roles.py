@@ -67,7 +67,16 @@ SELECT rolname,
             FROM pg_authid g WHERE g.oid = groups.oid
             UNION ALL SELECT privilege_type FROM pg_parameter_acl, aclexplode(paracl)
             WHERE privilege_type = 'ALTER SYSTEM' AND grantee = groups.oid) rights(name)
-        WHERE name IS NOT NULL ORDER BY 1) END
+        WHERE name IS NOT NULL ORDER BY 1) END,
+    (SELECT coalesce(json_agg(json_build_array(
+        pg_get_userbyid(roleid), CASE WHEN grantor = 10 THEN '' ELSE pg_get_userbyid(grantor) END,
+        array_remove(ARRAY[
+            CASE WHEN admin_option THEN 'ADMIN' END,
+            CASE WHEN coalesce((to_jsonb(m) -> 'inherit_option')::bool, rolinherit)
+                THEN 'INHERIT' END,
+            CASE WHEN coalesce((to_jsonb(m) -> 'set_option')::bool, true) THEN 'SET' END], NULL))
+        ORDER BY roleid, grantor), '[]')
+     FROM pg_auth_members m WHERE member = r.oid AND roleid IN (TABLE selected))
 FROM pg_authid r WHERE oid IN (TABLE selected) AND rolname !~ '^pg_' ORDER BY rolname
 """
 
@@ -315,10 +324,11 @@ async def plan_role_changes(
     return missing, grants
 
 
-async def provide_roles(server: PostgresServer, required: list[DatabaseRole]) -> None:
+async def provide_roles(server: PostgresServer, required: list[DatabaseRole]) -> list[str]:
+    """Return the names of the roles that were created."""
     missing, grants = await plan_role_changes(server, required)
     if not (missing or grants):
-        return
+        return []
     async with server.borrow_session() as session:
         await session.execute("BEGIN", SET_LOCK_TIMEOUT)
         for role in missing.values():
@@ -336,6 +346,16 @@ async def provide_roles(server: PostgresServer, required: list[DatabaseRole]) ->
             if role.kind is RoleKind.REFERENCED and role.can_log_in:
                 await session.execute(*build_disabling_statements(role.name))
         await session.execute("COMMIT")
+    return list(missing)
+
+
+def format_grantor_clause(grantor: str) -> str:
+    return grantor and f" GRANTED BY {quote_identifier(grantor)}"
+
+
+def build_revocation(group: str, member: str, grantor: str) -> str:
+    revocation = f"REVOKE {quote_identifier(group)} FROM {quote_identifier(member)}"
+    return revocation + format_grantor_clause(grantor)
 
 
 def _plan_grants(
@@ -367,10 +387,12 @@ def _plan_grants(
             raise RefusedError(f"role {name} lacks a membership on the target: {grant}")
     if actual and is_compared:
         for group in sorted(dict(actual.memberships).keys() - dict(role.memberships)):
-            raise RefusedError(
-                f"role {name} has an additional membership on the target: "
-                f"REVOKE {quote_identifier(group)} FROM {name}"
+            grantors = [g.grantor for g in actual.grants if g.group == group]
+            fix = "; ".join(
+                build_revocation(group, role.name, grantor)
+                for grantor in (grantors if major_version >= 16 else [""])
             )
+            raise RefusedError(f"role {name} has an additional membership on the target: {fix}")
     return grants
 
 

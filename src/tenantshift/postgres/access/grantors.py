@@ -1,0 +1,93 @@
+"""Gives the memberships in a tenant's groups the grantors that they have on the source.
+
+From PostgreSQL 16, `REVOKE` removes only the revoker's own grant, and otherwise just warns.
+"""
+
+from collections.abc import Collection
+
+import structlog
+
+from tenantshift.postgres.access.role_uses import find_using_databases, list_inactive_databases
+from tenantshift.postgres.quoting import quote_identifier
+from tenantshift.postgres.schema.roles import (
+    SET_LOCK_TIMEOUT,
+    build_revocation,
+    format_grantor_clause,
+    read_roles_by_name,
+)
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import SqlError
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.postgres import DatabaseRole, RoleKind
+
+_ADMINISTRATORS_QUERY = """
+SELECT rolname, pg_get_userbyid(member) FROM pg_auth_members JOIN pg_authid g ON g.oid = roleid
+WHERE rolname = ANY(%s::name[]) AND admin_option
+"""
+
+logger = structlog.get_logger()
+
+
+def _select_options(
+    role: DatabaseRole, group: str, grantors: Collection[str]
+) -> dict[str, set[str]]:
+    """Return the options by grantor. The superuser, "", replaces one that is not in `grantors`."""
+    options: dict[str, set[str]] = {}
+    for grant in role.grants:
+        if grant.group == group:
+            grantor = grant.grantor if grant.grantor in grantors else ""
+            options.setdefault(grantor, set()).update(grant.options)
+    return options
+
+
+def _build_statements(
+    member: DatabaseRole, group: str, expected: dict[str, set[str]], major_version: int
+) -> list[str]:
+    """The member never lacks ADMIN in between, on which its own grants depend."""
+    granted = f"GRANT {quote_identifier(group)} TO {quote_identifier(member.name)}"
+    if major_version < 16:  # A membership has one grantor, which a later upgrade carries.
+        admin = " WITH ADMIN OPTION" * any("ADMIN" in options for options in expected.values())
+        revocation = build_revocation(group, member.name, "")
+        return [revocation, granted + admin + format_grantor_clause(max(expected))]
+    statements = []
+    for grantor, options in sorted(expected.items(), key=lambda item: "ADMIN" not in item[1]):
+        values = ", ".join(f"{name} {name in options}" for name in ("ADMIN", "INHERIT", "SET"))
+        statements.append(f"{granted} WITH {values}{format_grantor_clause(grantor)}")
+    obsolete = [g for g in member.grants if g.group == group and g.grantor not in expected]
+    return statements + [build_revocation(group, member.name, grant.grantor) for grant in obsolete]
+
+
+async def restore_grantors(
+    server: PostgresServer, required: list[DatabaseRole], created_names: Collection[str]
+) -> None:
+    """Call this once the memberships exist. An earlier one that another database uses is kept."""
+    groups = {r.name for r in required if r.kind is RoleKind.TENANT and not r.server_rights}
+    if not (groups := groups & {group for role in required for group, _ in role.memberships}):
+        return
+    existing = await read_roles_by_name(server, [role.name for role in required])
+    administrators = await server.fetch_rows(_ADMINISTRATORS_QUERY, list(groups))
+    changes = {}
+    for role, actual in ((r, existing[r.name]) for r in required if r.name in existing):
+        for group, _ in sorted(set(role.memberships) & set(actual.memberships)):
+            grantors = {name for other, name in administrators if other == group}
+            expected = _select_options(role, group, grantors)
+            is_equal = expected.keys() == _select_options(actual, group, grantors).keys()
+            if group in groups and expected and not is_equal:
+                statements = _build_statements(actual, group, expected, server.major_version)
+                changes[group, role.name] = statements
+    if not changes:
+        return
+    shared = await find_using_databases(server, groups, await list_inactive_databases(server))
+    for (group, member), statements in changes.items():
+        if group not in shared or member in created_names:
+            await _try_statements(server, statements)
+
+
+async def _try_statements(server: PostgresServer, statements: list[str]) -> None:
+    """PostgreSQL rejects circular grants, which the target's own grants can cause."""
+    try:
+        await server.execute(SET_LOCK_TIMEOUT, *statements)
+    except UnavailableError:
+        raise
+    except SqlError as error:
+        logger.warning("grantor_not_kept", statement=statements[0], error=str(error))
