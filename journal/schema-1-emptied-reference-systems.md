@@ -6,7 +6,13 @@
 
 **Fix.** Only a table whose columns or indexes have a renumbered type is emptied, at no cost.
 
-**Remainder.** A tenant's own SRID, or one in a large materialized view, failed before and still does, because extensions' tables are
-loaded last. No fix was attempted. The first case has an expected failure.
+**Follow-up.** A tenant's own SRID, or one in a large materialized view, had always failed, because extensions' tables are loaded last.
+A column of type `geography(Point, SRID)` already needs that row during the restore. So the schema's script inserts the tenant's own rows
+after `CREATE EXTENSION`, and its fingerprint covers them. In every round, extensions' tables now precede materialized views and other changes.
 
-**Test.** `test_geography_finds_its_reference_system` in tests/postgres/objects/test_rejected_values.py.
+**Rejected.** Placeholder rows: a session caches the definition, and could build an index with the wrong ellipsoid.
+
+**Cost.** Each move of a PostGIS database reads the SRIDs once more. Tenants with different reference systems share no template.
+A value whose SRID was deleted from `spatial_ref_sys` still rolls the move back, as it fails a restore of its dump.
+
+**Test.** `test_geography_finds_its_reference_system` in tests/postgres/objects/test_rejected_values.py, and the tests after it.

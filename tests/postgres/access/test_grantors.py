@@ -62,7 +62,7 @@ def test_grantor_survives_a_move_within_version_15_and_an_upgrade(create_cluster
     servers = [{"name": name, "postgres_version": value} for name, value in versions.items()]
     tenant = AdoptedTenant(
         create_postgres_cluster(
-            create_cluster, servers=servers, app_server_count=0, orchestrator_count=1
+            create_cluster, 0, servers=servers, app_server_count=0, orchestrator_count=1
         )
     )
     create_group(tenant)
@@ -85,3 +85,15 @@ def test_revoked_member_with_createrole_blocks_the_return(tenant, revocation):
     tenant.assert_move_is_refused("REVOKE {0}_readers FROM {0}_user", SOURCE)
     tenant.execute(SOURCE, "REVOKE {0}_readers FROM {0}_user")
     tenant.move(SOURCE)
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="application-2: it has ADMIN OPTION", raises=AssertionError, strict=True)
+def test_revoked_administrator_with_createrole_blocks_the_return(tenant):
+    create_group(tenant)
+    for server in (SOURCE, TARGET):
+        tenant.execute(server, "CREATE ROLE {0}_manager CREATEROLE")
+    tenant.execute(SOURCE, "GRANT {0}_readers TO {0}_manager WITH ADMIN OPTION")
+    tenant.move()
+    tenant.execute(TARGET, "REVOKE {0}_readers FROM {0}_manager")
+    tenant.assert_move_is_refused("REVOKE {0}_readers FROM {0}_manager", SOURCE)

@@ -458,3 +458,20 @@ def test_suspension_of_another_tenant_blocks_no_move(cluster, tenant):
     later.move()
     suspended.execute(SOURCE, "ALTER ROLE {0} LOGIN")
     tenant.move(SOURCE)  # The suspension has not entered this tenant's history.
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="pooler-2: a drop shows no revocation", raises=AssertionError)
+def test_dropped_login_of_another_database_gains_no_access(cluster, tenant):
+    tenant.execute(TARGET, f"CREATE ROLE {{0}}_other {LOGIN}")
+    try:
+        tenant.execute(
+            SOURCE,
+            f"CREATE ROLE {{0}}_other {LOGIN}; GRANT CREATE ON DATABASE postgres TO {{0}}_other",
+        )
+        AdoptedTenant(cluster).move()  # This lists the source's logins.
+        tenant.execute(SOURCE, "DROP OWNED BY {0}_other; DROP ROLE {0}_other")
+        if cluster.run_command("move", tenant.name, f"--to={TARGET}").returncode == 0:
+            assert not can_log_in(tenant, TARGET, "{0}_other")
+    finally:
+        tenant.execute(TARGET, "DROP ROLE {0}_other")
