@@ -102,6 +102,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [access-15: a tenant edited the template of other tenants](access-15-owner-alters-template.md)
 - [access-16: A revoked login returns with its tenant](access-16-revoked-login.md)
 - [access-17: A move drops a suspended role's new password](access-17-suspended-role.md)
+- [application-1: After a move, a tenant's `REVOKE` of a membership revoked nothing](application-1-lost-grantor.md)
+- [application-2: A login with `CREATEROLE` regained a revoked membership](application-2-member-with-createrole.md)
 - [apps-6: A move drops session pooling](apps-6-lost-pool-mode.md)
 - [campaign-1: `wait` ignores a region's part](campaign-1-missing-part.md)
 - [campaign-2: drained server refilled](campaign-2-drained-server-refilled.md)
