@@ -193,11 +193,12 @@ def wait_for_standbys(cluster, server):
 
 
 @contextlib.asynccontextmanager
-async def open_library_client(cluster):
+async def open_library_client(cluster, **parameters):
     cluster_file = json.loads((cluster.state_directory / "cluster.json").read_text())
     addresses = [p["rpc_address"] for p in cluster_file["processes"] if p["role"] == "orchestrator"]
     async with connect_router(addresses, cluster_file["data_token"]) as router:
-        with contextlib.closing(PostgresClient(router, password=get_password(cluster))) as client:
+        client = PostgresClient(router, password=get_password(cluster), **parameters)
+        with contextlib.closing(client):
             yield client
 
 

@@ -22,6 +22,7 @@ from tenantshift.runtime.libpq import (
     abort_after_timeout,
     abort_connection,
     describe_error,
+    execute_own_query,
     require_replication,
 )
 
@@ -52,7 +53,7 @@ async def _roll_back_and_unlock(connection: Connection) -> None:
     """In one round trip, because no timeout would end an idle session with the cutover's lock."""
     with contextlib.suppress(psycopg.Error), contextlib.ExitStack() as cleanup:
         cleanup.callback(abort_connection, connection)
-        await connection.execute(f"ROLLBACK; BEGIN; {_UNLOCK_STATEMENT}", prepare=False)
+        await execute_own_query(connection, f"ROLLBACK; BEGIN; {_UNLOCK_STATEMENT}", prepare=False)
         cleanup.pop_all()
 
 
@@ -71,11 +72,11 @@ async def _run_confirmed_transaction(connection: Connection) -> AsyncIterator[No
             _check_can_commit(connection)
             # An abandoned `cursor.stream` is still active. Its cancellation fails this statement.
             if connection.info.transaction_status is not psycopg.pq.TransactionStatus.IDLE:
-                cursor = await connection.execute(_LAST_STATEMENTS, prepare=False)
+                cursor = await execute_own_query(connection, _LAST_STATEMENTS, prepare=False)
                 if cursor.rowcount:
                     timeout.enter_context(abort_after_timeout(connection, DEFAULT_TIMEOUT_SECONDS))
             else:
-                await connection.execute(_UNLOCK_STATEMENT, prepare=False)
+                await execute_own_query(connection, _UNLOCK_STATEMENT, prepare=False)
             rollback.pop_all()
             await _commit_transaction(connection, transaction.pop_all())
 
@@ -156,12 +157,15 @@ class PostgresClient:
                 with abort_after_timeout(connection, timeout_seconds):
                     await confirm_primary(connection)
                     await attempt.enter_async_context(_run_confirmed_transaction(connection))
-                    result = (await connection.execute(_LOCK_STATEMENT, prepare=False)).pgresult
+                    cursor = await execute_own_query(connection, _LOCK_STATEMENT, prepare=False)
+                    result = cursor.pgresult
                     if result is None or result.get_value(0, 3) is None:
                         await connection.close()
                         raise UnavailableError(f"a session of tenant {tenant} has lost its lock")
                     if result.get_value(0, 1) == b"error":  # `require_replication` needs warnings.
-                        await connection.execute("SET LOCAL client_min_messages = warning")
+                        await execute_own_query(
+                            connection, "SET LOCAL client_min_messages = warning"
+                        )
                 stack.push_async_exit(attempt.pop_all())
         except psycopg.OperationalError as error:
             raise UnavailableError(describe_error(error)) from None

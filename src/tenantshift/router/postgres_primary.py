@@ -14,7 +14,12 @@ from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.postgres import CONFIRM_PRIMARY, GetPrimaryAddress, PrimaryAddress
 from tenantshift.protocol.types import ServerEndpoint
-from tenantshift.runtime.libpq import Connection, abort_connection, require_replication
+from tenantshift.runtime.libpq import (
+    Connection,
+    abort_connection,
+    execute_own_query,
+    require_replication,
+)
 
 CHECK_INTERVAL_SECONDS = 0.5
 CHECK_TIMEOUT_SECONDS = 0.5
@@ -25,7 +30,7 @@ WATCH_INTERVAL_SECONDS = 1.0
 async def confirm_primary(connection: Connection) -> None:
     """Return only if no other primary had committed when the call began. Needs autocommit."""
     with require_replication(connection):
-        await connection.execute(CONFIRM_PRIMARY)
+        await execute_own_query(connection, CONFIRM_PRIMARY)
 
 
 class PrimaryTracker:

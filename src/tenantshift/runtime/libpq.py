@@ -129,6 +129,14 @@ def abort_on_fatal_notice(connection: Connection) -> None:
     connection.add_notice_handler(handle_notice)
 
 
+async def execute_own_query(
+    connection: Connection, query: str, prepare: bool | None = None
+) -> psycopg.AsyncCursor[Any]:
+    """Ignore the application's row factory, which can reject the columns of `query`."""
+    cursor = connection.cursor(row_factory=psycopg.rows.tuple_row)
+    return await cursor.execute(query, prepare=prepare)
+
+
 @contextlib.contextmanager
 def require_replication(connection: Connection) -> Iterator[None]:
     """Fail if a commit in the block stopped waiting for its synchronous standbys.
