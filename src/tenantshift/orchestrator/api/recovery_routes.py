@@ -5,6 +5,7 @@ from tenantshift.orchestrator.api.routes import HttpRouteTable
 from tenantshift.orchestrator.recovery import backup, forced_start, lost_server, unexpected_copies
 from tenantshift.orchestrator.recovery.accepted_rollback import accept_server_rollback
 from tenantshift.protocol.admin import Name
+from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.recovery import (
     BackupPage,
     BackupQuery,
@@ -58,7 +59,11 @@ async def delete_copy(context: AdminContext, name: Name, tenant: Name, query: Co
 async def revive_copy(context: AdminContext, name: Name, tenant: Name, body: CopyQuery) -> None:
     """Make a kept copy the live one, for a tenant that has no other."""
     copy = CopyId(tenant, body.epoch)
-    await unexpected_copies.revive_unexpected_copy(context.get_services().core, name, copy)
+    services = context.get_services()
+    async with context.other_regions.reserve_names([tenant]) as regions:
+        if regions and not await services.tenants.list_used_names([tenant]):
+            raise RefusedError(f"tenant {tenant} already exists in region {regions[tenant]}")
+        await unexpected_copies.revive_unexpected_copy(services.core, name, copy)
 
 
 @routes.add_route("POST", "/v1/servers/{name}/accept-rollback")

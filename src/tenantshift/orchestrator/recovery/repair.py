@@ -187,7 +187,7 @@ class _RepairPass:
         next_step = f"save what you need, then run `tenantshift server delete-copy {arguments}`"
         if placement.server is None:
             next_step = (
-                f"unless tenant {entry.copy.tenant} was deleted, run "
+                f"unless tenant {entry.copy.tenant} was deleted or released, run "
                 f"`tenantshift server revive-copy {arguments}`; otherwise {next_step}"
             )
         self._add_problem(
