@@ -102,8 +102,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [access-15: a tenant edited the template of other tenants](access-15-owner-alters-template.md)
 - [access-16: A revoked login returns with its tenant](access-16-revoked-login.md)
 - [access-17: A move drops a suspended role's new password](access-17-suspended-role.md)
+- [admin-1: A backup from before a rebuild stayed open, if the catalog had been recovered since](admin-1-backup-after-a-catalog-recovery.md)
+- [admin-2: `revive-copy` gave a tenant's name to a second region](admin-2-revived-name.md)
+- [admin-3: After a rebuild, a stand-in member erased a lost incarnation's directory, or a restored backup](admin-3-erased-backup.md)
 - [application-1: After a move, a tenant's `REVOKE` of a membership revoked nothing](application-1-lost-grantor.md)
 - [application-2: A login with `CREATEROLE` regained a revoked membership](application-2-member-with-createrole.md)
+- [application-4: `PostgresClient` failed every block with `namedtuple_row` or `scalar_row`](application-4-row-factories.md)
 - [apps-6: A move drops session pooling](apps-6-lost-pool-mode.md)
 - [campaign-1: `wait` ignores a region's part](campaign-1-missing-part.md)
 - [campaign-2: drained server refilled](campaign-2-drained-server-refilled.md)

@@ -43,6 +43,8 @@ class ServerRecord(Record, frozen=True, kw_only=True):
     incarnation: int = 1
     erasable_incarnation: int = 0
     erasure_identity: str | None = None  # of the catalog that ended `erasable_incarnation`
+    kept_incarnation: int = 0  # see `ServerAssignment`
+    first_identity: str | None = None  # see `ServerAssignment`
     state: ServerState = ServerState.ACTIVE  # never QUARANTINED; see `visible_state`
     state_reason: str | None = None
     operation_id: str | None = None  # the operation that is draining or rebuilding the server

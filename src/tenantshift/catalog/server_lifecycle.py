@@ -11,6 +11,7 @@ from tenantshift.catalog.servers import (
     get_server_keys,
     read_region,
     read_server,
+    release_incarnation,
     set_server_state,
     write_server,
 )
@@ -65,6 +66,8 @@ def add_server(
             incarnation=removed.incarnation + 1,
             erasable_incarnation=removed.erasable_incarnation,
             erasure_identity=removed.erasure_identity,
+            kept_incarnation=removed.kept_incarnation,
+            first_identity=removed.first_identity,
             version=removed.version,
         )
         transaction.delete(REMOVED_SERVERS[server.name])
@@ -119,8 +122,7 @@ def remove_server(
     is_known_empty = server.confirmed_boot_id is not None and not server.is_lost
     removed = replace(server, version=capacity.version)
     if is_known_empty:
-        identity = read_region(transaction).identity
-        removed = replace(removed, erasable_incarnation=incarnation, erasure_identity=identity)
+        removed = release_incarnation(transaction, removed)
     transaction.put(REMOVED_SERVERS[name], removed)
     transaction.delete_all([SERVERS[name], CAPACITIES[name]])
 

@@ -181,6 +181,7 @@ def _refuse_old_log(
                 successor,
                 erasable_incarnation=server.erasable_incarnation,
                 erasure_identity=server.erasure_identity,
+                kept_incarnation=server.kept_incarnation,
             )
         if DRIVERS[server.driver].has_named_databases:  # A disk without a ledger can have some.
             successor = replace(successor, repair_requested_at=transaction.wall_time)

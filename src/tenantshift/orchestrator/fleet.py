@@ -181,6 +181,8 @@ class FleetView:
             configuration=server.configuration,
             erasable_incarnation=server.erasable_incarnation,
             erasure_identity=server.erasure_identity,
+            kept_incarnation=server.kept_incarnation,
+            first_identity=server.first_identity,
             server_count=self._server_count,
             catalog=version if self.is_confirmed(server) else None,
         )

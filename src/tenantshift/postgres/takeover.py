@@ -128,7 +128,7 @@ async def find_log_end(
             return EMPTY_LOG_POSITION
         assignment.refuse_later_catalog(stored.assignment)
         if (
-            _is_same_fleet(ledger.state.catalog, assignment.catalog)
+            _is_same_fleet(ledger.state.catalog, stored.assignment, assignment)
             and stored.assignment.incarnation < assignment.incarnation
         ):
             raise EndedIncarnationError(session, stored, assignment.incarnation)
@@ -145,9 +145,14 @@ def is_stored_assignment_newer(stored: ServerAssignment, assigned: ServerAssignm
     )
 
 
-def _is_same_fleet(stored: CatalogVersion | None, current: CatalogVersion | None) -> bool:
-    """A server of another fleet can have the same name."""
-    return bool(stored and current and stored.identity == current.identity)
+def _is_same_fleet(
+    catalog: CatalogVersion | None, stored: ServerAssignment, assigned: ServerAssignment
+) -> bool:
+    """A server of another fleet can have the same name. `catalog` is from the stored ledger."""
+    stored_identities = {catalog and catalog.identity, stored.first_identity}
+    current_identity = assigned.catalog and assigned.catalog.identity
+    identities = {current_identity, assigned.erasure_identity, assigned.first_identity}
+    return any(stored_identities & identities)
 
 
 def build_ownership_error(session: SqlSession, stored: StoredIdentity) -> RefusedError:

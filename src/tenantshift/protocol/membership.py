@@ -80,11 +80,24 @@ class ServerAssignment(Struct, frozen=True, kw_only=True):
     limits: ServerLimits
     configuration: ReplicaConfiguration
     erasable_incarnation: int = 0
-    """The last incarnation that ended without tenants. A member may erase it and earlier ones."""
+    """The last incarnation that ended without tenants."""
     catalog: CatalogVersion | None = None
     """The version of the server's record. None while it is unconfirmed after a catalog restart."""
     server_count: int = 0  # of the region; tells an emptied catalog that it lacks a server
     erasure_identity: str | None = None  # of the catalog that ended `erasable_incarnation`
+    kept_incarnation: int = 0
+    """The last one before `erasable_incarnation` that may have ended with tenants."""
+    first_identity: str | None = None
+    """Of the first catalog that confirmed the server. Unlike `catalog`, it outlasts a recovery."""
+
+    def may_erase(self, member: str, incarnation: int) -> bool:
+        """Whether `member` may erase its directory of `incarnation`, although that has tenants.
+
+        The primary has initialized its disk before its promotion, so it now has a backup. Of two
+        members, the other cannot replace it before it has erased that.
+        """
+        is_released = self.kept_incarnation < incarnation <= self.erasable_incarnation
+        return is_released and (self.configuration.primary != member or len(self.members) == 2)
 
     def refuse_later_catalog(self, stored: "ServerAssignment | None") -> None:
         """Raise if the disk of `stored` follows a catalog that was created after its end.

@@ -43,6 +43,7 @@ def confirm_server(
     else:
         if seen is None:  # Otherwise a new server gets its limits only with its next heartbeat.
             server = replace(server, pending_limits=server.pending_limits or server.limits)
+        server = replace(server, first_identity=server.first_identity or region.identity)
         transaction.put(SERVERS[name], replace(server, confirmed_boot_id=transaction.boot_id))
 
 
@@ -71,6 +72,7 @@ def adopt_assignment(
     if known and known.incarnation == server.incarnation:
         if server.configuration.order > known.configuration.order:
             known = set_configuration(known, server.configuration)
+        known = replace(known, first_identity=server.first_identity or known.first_identity)
         server = replace(known, labels=server.labels, limits=server.limits, version=server.version)
     elif known and known.state is ServerState.REBUILDING and known.state_reason is None:
         # The operation sees the new incarnation, and finishes the conversion again.
@@ -107,5 +109,7 @@ def _build_server_record(assignment: ServerAssignment) -> ServerRecord:
         incarnation=assignment.incarnation,
         erasable_incarnation=assignment.erasable_incarnation,
         erasure_identity=assignment.erasure_identity,
+        kept_incarnation=assignment.kept_incarnation,
+        first_identity=assignment.first_identity,
         version=assignment.catalog.revision if assignment.catalog else 0,
     )
