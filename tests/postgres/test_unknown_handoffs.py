@@ -200,6 +200,12 @@ def prepare_grant(cluster, tenant, statement="SELECT"):
         connection.execute(f"BEGIN; {grant}; {statement}; PREPARE TRANSACTION 'grant'")
 
 
+def prepare_grant_and_settings(cluster, tenant):
+    """Also lock the database's settings and a role's, so that no login block can be stored."""
+    statement = f'ALTER ROLE CURRENT_USER IN DATABASE "{tenant}" SET work_mem = 8192'
+    prepare_grant(cluster, tenant, f'{statement}; ALTER DATABASE "{tenant}" SET work_mem = 8192')
+
+
 def restart_source_without_target(cluster, tenant):
     """Return the ID of a cancelled move of `tenant`, which ends once the target is started."""
     instance, agents = cluster.get_process("db-0-postgres-0"), list_agents(cluster, "db-0")
@@ -251,14 +257,15 @@ def test_prepared_grant_of_a_held_copy_closes_only_its_database(two_phase_cluste
 def test_source_that_cannot_close_a_held_copy_serves_once_the_target_answers(two_phase_cluster):
     cluster = two_phase_cluster
     moving, resident = cluster.create_tenants("db-0", 2, file_count=0)
-    connection_string = read_connection_string(cluster, moving)
-    prepare_grant(cluster, moving, f'ALTER DATABASE "{moving}" SET work_mem = 8192')
+    connection_strings = [read_connection_string(cluster, name) for name in (moving, resident)]
+    prepare_grant_and_settings(cluster, moving)
 
     restart_source_without_target(cluster, moving)
 
     wait_for_problem(cluster, "a prepared transaction")
-    with pytest.raises(psycopg.OperationalError):
-        psycopg.connect(connection_string)
+    for connection_string in connection_strings:  # The whole server is closed.
+        with pytest.raises(psycopg.OperationalError):
+            psycopg.connect(connection_string)
     cluster.start()
     wait_for_database(cluster, "db-0", resident)
     wait_for_database(cluster, "db-0", moving)
@@ -336,8 +343,7 @@ def test_source_that_cannot_close_a_held_copy_serves_its_other_tenants(two_phase
 def test_source_with_locked_role_settings_serves_its_other_tenants(two_phase_cluster):
     cluster = two_phase_cluster
     moving, resident = cluster.create_tenants("db-0", 2, file_count=0)
-    statement = f'ALTER ROLE CURRENT_USER IN DATABASE "{moving}" SET work_mem = 8192'
-    prepare_grant(cluster, moving, f'{statement}; ALTER DATABASE "{moving}" SET work_mem = 8192')
+    prepare_grant_and_settings(cluster, moving)
 
     restart_source_without_target(cluster, moving)
 

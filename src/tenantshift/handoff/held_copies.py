@@ -37,6 +37,9 @@ class HeldCopies:
     def list_copies(self) -> list[CopyId]:
         return [*self._copies.values()]
 
+    def find_copy(self, tenant: str) -> CopyId | None:
+        return self._copies.get(tenant)
+
     def set_copies(self, copies: list[CopyId]) -> None:
         self._copies = {copy.tenant: copy for copy in copies}
         self._report_problems()

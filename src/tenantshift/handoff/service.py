@@ -32,6 +32,7 @@ from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import (
     CatalogVersion,
     CopyId,
+    CopyRole,
     Footprint,
     MoveParameters,
     ServerLimits,
@@ -161,9 +162,12 @@ class ServerService:
 
     def check_accepts_rows(self, tenant: str) -> None:
         """Raise `UnavailableError` until the ledger is checked, and during a quarantine."""
-        if reason := self._get_handlers().primary.suspension_reason:
+        primary = self._get_handlers().primary
+        if reason := primary.suspension_reason:
             raise UnavailableError(f"server {self._server} is quarantined: {reason}")
-        self._held_copies.check_tenant(tenant)
+        copy = self._held_copies.find_copy(tenant)
+        if copy and primary.state.get_role(copy) is CopyRole.ACTIVE:  # Otherwise it redirects.
+            self._held_copies.check_tenant(tenant)
 
     def check_request(self, request: commands.ServerRequest[Any]) -> None:
         """Raise unless `request` is for this primary. Drivers call it for their own requests."""

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tenantshift.protocol.commands import ActivateImport
+from tenantshift.protocol.errors import UnavailableError
 from tests.simulation.cutover import InterruptedMove
 from tests.simulation.scenario import ignore_product_errors
 from tests.unit.orchestrator.region import simulate
@@ -89,6 +90,22 @@ async def test_move_succeeds_after_a_plain_restart_of_its_source(region):
     region.start("db-0")
     await region.wait_for_move(move, "succeeded")
     await region.check_value()
+
+
+@simulate
+async def test_held_copy_redirects_after_its_handoff_without_an_orchestrator(region):
+    await region.kill_during_move("server.after_import_prepared", "db-0")
+    region.fleet.network.blocked_links = {("db-0-0", "db-1-0")}
+    region.start("db-0")
+    await region.wait_for_server("db-0", healthy=True, generation=2)
+    region.kill("orchestrator")
+    with pytest.raises(UnavailableError, match="only the target knows"):
+        region.get_nodes("db-0")[0].member.incarnation.service.check_accepts_rows("t0")
+
+    region.fleet.network.blocked_links = set()
+
+    await region.check_value()
+    assert get_roles(region, "db-1") == {2: "active"}
 
 
 @simulate
