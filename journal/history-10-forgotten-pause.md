@@ -17,4 +17,8 @@ If the catalog restarts before that, the outcome is unknown.
 succeeds without a witness, and the log has `change_not_witnessed`. Refusing it would prevent `region pause` and `declare-lost` while
 servers are down.
 
+**Failed attempt.** Answering an unwitnessed change with an unknown outcome failed `test_change_succeeds_while_no_server_answers`: no change
+could succeed during an outage of the servers, although it was applied, and it could still be lost. Nothing else can help, because the
+catalog's disk is then the only one that takes writes. After its rollback and a restart of the orchestrators, nothing differs from a run without the change.
+
 **Test.** `tests/unit/orchestrator/test_old_catalogs.py`, `tests/unit/orchestrator/test_witnesses.py`.

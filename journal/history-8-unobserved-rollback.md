@@ -17,5 +17,10 @@ stores positions only once a second. With 2 s it passed 16 of 16.
 quarantine. It serves the old values until a late report arrives. If the routers have restarted too, no process
 remembers the writes.
 
+**No further fix exists.** Compare a run whose last writes were rolled back with one in which the member crashed before receiving them.
+If no surviving process saw their position, every disk and process has the same state in both, and the second must serve. A paused
+router's knowledge is as unreachable as a dead one's, so waiting for it would let any dead app server stop a restarted server for good.
+Storing each position on a second disk before the acknowledgement is what `replica_count = 3` does.
+
 **Test.** `tests/unit/orchestrator/test_router_positions.py`, `tests/faults/test_forgotten_handoff.py`.
- The remainder is an expected failure.
+The remainder is an expected failure.

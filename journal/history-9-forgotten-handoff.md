@@ -15,6 +15,10 @@ A promoted standby does not, because it has the freeze. Aborting the move instea
 until the source repeats the handoff. After 2 s without one, the verdict cancels the move. Once the source reports its abort, the
 verdict revokes the import, and releases the copy. The workflow also revokes the import before it records such a source's abort.
 
+**It caused a bug.** A stand-in member's hold ended only with the next verdict. If the orchestrators died meanwhile, the source completed the
+handoff but refused requests instead of redirecting them. Only an active copy is refused now. After an abort, the release still needs the
+control plane, like the restart itself: the target forgets a tenant that has left it, so only the catalog can exclude a successor.
+
 **Rejected.** Revoking at the first verdict is unsafe: a delayed duplicate of the request could delete an import whose handoff is committing.
 
 **Cost.** A moving tenant of a restarted single member is unavailable while its target is. If the target is prepared and the move

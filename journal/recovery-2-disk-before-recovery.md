@@ -21,5 +21,9 @@ that was restored on purpose together with the catalog now needs `server revive-
 server with tenants stored the deletion, or all of those have lost or pruned it. Every disk is then as if the tenant had never been deleted.
 A catalog that an earlier release rebuilt lacks the revision of adoption until its next rebuild.
 
+**Failed attempt.** A deletion that waits for a witness did not finish while the other servers with tenants were down, although its data was
+already erased, and its open workflow kept the name in use. Three simulated scenarios blocked there. It also left a region with one such
+server unprotected, so it was reverted.
+
 **Test.** `tests/unit/orchestrator/test_old_catalogs.py`, `tests/unit/orchestrator/test_witnesses.py`.
 `test_old_catalog_confirms_no_creation_or_move` now stops the witnesses during its deletion, because it needs an undetected rollback.
