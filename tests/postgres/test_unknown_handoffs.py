@@ -141,6 +141,27 @@ def test_source_that_starts_after_a_catalog_loss_waits_for_every_server(cluster,
         assert not accepts_connections(cluster, "db-0", closed)
 
 
+def test_real_disk_is_released_by_a_catalog_that_confirmed_an_empty_one(create_cluster):
+    """The real disk has the higher generation, so nothing but its catalog identity exposes it."""
+    cluster = create_postgres_cluster(create_cluster, 1, app_server_count=0, orchestrator_count=1)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    instance, agents = cluster.get_process("db-0-postgres-0"), list_agents(cluster, "db-0")
+    for _ in range(3):
+        kill_processes(*agents)
+        cluster.start()
+    cluster.run_json("down")
+    backup = instance.snapshot_disk()
+    for process in (instance, *cluster.get_processes("catalog")):
+        process.wipe_disk()
+    cluster.start()
+    kill_processes(*cluster.get_processes("orchestrator"))
+
+    restore_source(cluster, backup)
+
+    wait_for_database(cluster, "db-0", tenant)
+    wait_until(lambda: tenant in cluster.get_tenants(), "the catalog is rebuilt")
+
+
 def test_restored_source_with_a_synchronous_standby_is_no_second_writer(create_cluster):
     servers = [{"name": "db-0", "replica_count": 2}, {"name": "db-1"}]
     cluster = create_postgres_cluster(create_cluster, app_server_count=0, servers=servers)
