@@ -23,11 +23,14 @@ It must close once the copy is known to be superseded, because the move's workfl
 knows of the move, so such a verdict now holds every active copy, on both drivers. A PostgreSQL agent that has seen the latest state is
 exempt. Storing the holds in the ledger would have covered only a source that had held the copy before.
 
+That first held a real PostgreSQL disk forever if the catalog had confirmed an empty one with a lower generation, because an agent's first
+request starts no rebuild. An agent whose ledger has not adopted the confirming catalog now makes the full check.
+
 **Its cost.** A server that restarts during a catalog rebuild serves nothing until that has every server. Meanwhile it asks only about
 its exported copies, so that the polls do not read its whole index.
 
 **Remainder.** If the catalog and the source are both from before the move, and no server has exposed the catalog yet, every running process
 is in the state of a plain power loss with one server down. Holding there would let any dead server stop all restarted ones.
 
-**Test.** `tests/unit/orchestrator/test_held_copies.py`, where the remainder is an expected failure, and the two tests of a catalog loss in
+**Test.** `tests/unit/orchestrator/test_held_copies.py`, where the remainder is an expected failure, and the tests of a catalog loss in
 `tests/postgres/test_unknown_handoffs.py`.

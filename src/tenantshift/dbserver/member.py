@@ -168,12 +168,8 @@ class Member:
         return self._rollback_order is not None
 
     def _needs_ledger_check(self, assignment: ServerAssignment, ledger: LedgerState) -> bool:
-        """Only the catalog knows what a disk lacks if no peer has a later one.
-
-        A catalog that the ledger never adopted has confirmed other directories than these.
-        """
-        confirmed, followed = (self._assignment or assignment).catalog, ledger.catalog
-        is_unknown = bool(confirmed and followed and followed.identity < confirmed.identity)
+        """Only the catalog knows what a disk lacks if no peer has a later one."""
+        is_unknown = ledger.lacks_adoption((self._assignment or assignment).catalog)
         return len(assignment.members) == 1 or self._has_accepted_rollback() or is_unknown
 
     def _observe_rollback(self, reply: AssignmentReply) -> None:

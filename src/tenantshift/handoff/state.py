@@ -61,6 +61,10 @@ class LedgerState(Struct):
         """Distinguish two ledgers of one incarnation. None until this one can have a copy."""
         return self.initialization_id if self.limits else None
 
+    def lacks_adoption(self, confirmed: CatalogVersion | None) -> bool:
+        """Whether a later catalog has `confirmed` another disk of this server than this one."""
+        return bool(confirmed and self.catalog and self.catalog.identity < confirmed.identity)
+
     def get_role(self, copy: CopyId) -> CopyRole | None:
         entry = self.copies.get(copy)
         return entry.role if entry else None

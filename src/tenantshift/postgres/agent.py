@@ -486,7 +486,9 @@ class Agent:
         try:
             if may_lack_handoff and not needs_check:
                 verdict = await self._request_repeated_verdict(driver, incarnation, copies)
-                needs_check = bool(verdict.superseded)
+                # Only the full check makes the catalog learn a disk that it has not confirmed.
+                is_unknown = driver.ledger.state.lacks_adoption(verdict.assignment.catalog)
+                needs_check = bool(verdict.superseded) or is_unknown
             if needs_check:
                 name, request_verdict = self._settings.server, self._control_plane.call
                 verdict = await check_ledger(driver, name, incarnation, request_verdict)
