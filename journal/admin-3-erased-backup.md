@@ -5,13 +5,13 @@
 **Cause.** A member erased every incarnation up to the last one that had ended without tenants. That included an earlier one that was lost,
 and stayed valid after the new incarnation had data.
 
-**Fix.** The catalog records the last incarnation that ended otherwise, and members erase only later ones. The member that the catalog names
-as the primary erases nothing: it had initialized its disk, so this is another. If other members have the data, they replace it, and then it
-catches up. If all have the backup, one copy of it stays.
+**Fix.** The catalog records the last incarnation that ended otherwise, and members erase only later ones. A sole member that has been promoted
+in the new incarnation erases nothing: it had initialized its disk, so this is another.
 
-**Failed attempt.** With two members, that rule stopped the server: the standby is not promoted without the primary's answer. One old disk is
-likelier than two, so two members still erase such a backup.
+**Failed attempt.** That rule first applied to every primary, so that one copy would stay if all members were restored. It stopped a server of two members
+in a test, and one of three in the simulation: just after a rebuild, no standby was promoted without the primary's answer. One old disk is
+within the promises, so replicated servers still erase such a backup.
 
-**Cost.** A primary of three members with such a disk needs both others, or an operator who moves the directory aside.
+**Cost.** A sole member with such a disk waits for an operator, even if its server has no tenants.
 
-**Tests.** tests/faults/test_disks_before_rebuild.py, with an expected failure for two members.
+**Tests.** tests/faults/test_disks_before_rebuild.py, with an expected failure for three members.

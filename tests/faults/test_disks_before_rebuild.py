@@ -55,7 +55,7 @@ def test_lost_incarnation_is_not_erased_after_a_later_rebuild(create_cluster):
 
 @pytest.mark.parametrize(
     "replica_count",
-    [1, pytest.param(2, marks=pytest.mark.xfail(reason="admin-3", raises=AssertionError)), 3],
+    [1, pytest.param(3, marks=pytest.mark.xfail(reason="admin-3", raises=AssertionError))],
 )
 def test_restored_backup_of_every_member_is_kept(create_cluster, replica_count):
     cluster, tenant, snapshots = create_server_with_snapshots(create_cluster, replica_count)
@@ -68,7 +68,7 @@ def test_restored_backup_of_every_member_is_kept(create_cluster, replica_count):
 
 
 @pytest.mark.parametrize("replica_count", [2, 3])
-def test_primary_with_such_a_disk_catches_up_after_a_failover(create_cluster, replica_count):
+def test_primary_with_such_a_disk_catches_up(create_cluster, replica_count):
     cluster, tenant, snapshots = create_server_with_snapshots(create_cluster, replica_count)
     cluster.run_json("rebuild", "db-0", "--yes")
     cluster.run_json("move", tenant, "--to=db-0")

@@ -90,7 +90,7 @@ class DataDirectory:
             # After a process crash, the page cache may hold writes that were never synced.
             await self._disk.sync_paths([WAL_PATH, "."])
             await self._upgrade_header(header)
-        elif assignment.may_erase(self._member, header.incarnation) or not self._has_tenants():
+        elif assignment.may_erase(header.incarnation) or not self._has_tenants():
             await self._erase(assignment)
         else:
             raise ForeignDataError(
@@ -134,7 +134,7 @@ class DataDirectory:
         stored = self.read_assignment()
         if stored and stored.incarnation == assignment.incarnation:
             raise DamagedWalError("the WAL is missing, or its header is unreadable")
-        is_erasable = stored is not None and assignment.may_erase(self._member, stored.incarnation)
+        is_erasable = stored is not None and assignment.may_erase(stored.incarnation)
         if self._has_tenants() and not is_erasable:
             raise ForeignDataError(
                 "the data directory holds tenants of an unknown incarnation; move it aside and "

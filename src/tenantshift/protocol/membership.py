@@ -90,14 +90,13 @@ class ServerAssignment(Struct, frozen=True, kw_only=True):
     first_identity: str | None = None
     """Of the first catalog that confirmed the server. Unlike `catalog`, it outlasts a recovery."""
 
-    def may_erase(self, member: str, incarnation: int) -> bool:
-        """Whether `member` may erase its directory of `incarnation`, although that has tenants.
+    def may_erase(self, incarnation: int) -> bool:
+        """Whether a member may erase its directory of `incarnation`, although that has tenants.
 
-        The primary has initialized its disk before its promotion, so it now has a backup. Of two
-        members, the other cannot replace it before it has erased that.
+        A sole member has initialized its disk before its promotion, so it now has a backup.
         """
-        is_released = self.kept_incarnation < incarnation <= self.erasable_incarnation
-        return is_released and (self.configuration.primary != member or len(self.members) == 2)
+        is_backup = len(self.members) == 1 and self.configuration.primary is not None
+        return self.kept_incarnation < incarnation <= self.erasable_incarnation and not is_backup
 
     def refuse_later_catalog(self, stored: "ServerAssignment | None") -> None:
         """Raise if the disk of `stored` follows a catalog that was created after its end.
