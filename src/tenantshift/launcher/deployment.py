@@ -39,8 +39,20 @@ def install_fleet(
     else:
         directory = secrets_directory or secret_files.get_default_secrets_directory(fleet_path)
         secret_files.install_host_secrets(directory, host, state)
+        deployment.secrets_directory = str(directory.absolute())
     secret_files.store_webhook_url(fleet, state)
     return deployment
+
+
+def refresh_secrets(state: StateDirectory, deployment: Deployment) -> None:
+    """Install this host's secrets again, unless they were removed from their directory."""
+    if deployment.host is None:
+        secret_files.create_local_secrets(state)  # An earlier version may have needed fewer.
+    elif deployment.secrets_directory:
+        directory = Path(deployment.secrets_directory)
+        if (directory / secret_files.HOSTS_DIRECTORY_NAME / deployment.host).is_dir():
+            secret_files.install_host_secrets(directory, deployment.host, state)
+            secret_files.store_webhook_url(deployment.fleet, state)
 
 
 def find_edited_fleet_file(deployment: Deployment) -> str | None:

@@ -19,12 +19,12 @@ from tenantshift.launcher.deployment import (
     find_edited_fleet_file,
     install_fleet,
     read_deployment,
+    refresh_secrets,
 )
 from tenantshift.launcher.fleet_file import read_fleet_file
 from tenantshift.launcher.layout import Deployment
 from tenantshift.launcher.peers import adopt_ports, fetch_host_states
 from tenantshift.launcher.processes import find_processes, stop_named_processes
-from tenantshift.launcher.secret_files import create_local_secrets
 from tenantshift.launcher.supervision import (
     InstallationMonitor,
     find_outdated_supervisors,
@@ -82,8 +82,7 @@ def start_fleet(
         else:
             deployment = read_deployment(session.state)
             _warn_of_edited_fleet_file(session, deployment)
-            if deployment.host is None:
-                create_local_secrets(session.state)  # An earlier version may have needed fewer.
+            refresh_secrets(session.state, deployment)
         adopt_ports(session.state, deployment, fetch_host_states(session.state, deployment))
         cluster = Cluster(session.state, deployment)
         cluster.is_changing_addresses = cluster.has_outdated_addresses()

@@ -1,0 +1,51 @@
+"""`up` without a fleet file installs the secrets that were copied to its host."""
+
+import shutil
+
+import pytest
+
+from tenantshift.verification.cluster import CommandError
+from tenantshift.verification.polling import wait_until
+from tests.support.hosts import build_host, build_server, open_host_fleet
+
+
+@pytest.fixture
+def fleet(create_cluster):
+    with open_host_fleet(create_cluster) as fleet:
+        hosts = [build_host("a", catalog=True, orchestrator_count=1)]
+        servers = [build_server("db", "a")]
+        fleet.write_fleet_file(hosts=hosts, servers=servers)
+        (fleet.directory / "secrets").rename(fleet.directory / "vault")
+        fleet.start_hosts("a", "--secrets-dir=vault")
+        yield fleet
+
+
+def get_admin_tokens(fleet):
+    return fleet.read_json_file("a", "credentials.json")["admin_tokens"]
+
+
+def is_accepted(fleet, token):
+    try:
+        fleet.run_json("a", "servers", f"--token={token}")
+    except CommandError:
+        return False
+    return True
+
+
+def test_revoked_token_is_refused(fleet):
+    (old_token,) = get_admin_tokens(fleet)
+    assert is_accepted(fleet, old_token)
+    for step in (["rotate"], ["rotate", "--activate"], ["revoke"]):
+        fleet.run_json("a", "token", *step, "admin", "--secrets-dir=vault")
+        fleet.run_json("a", "up")
+    (new_token,) = get_admin_tokens(fleet)
+    assert new_token != old_token
+    wait_until(lambda: not is_accepted(fleet, old_token), "the old token is refused")
+    assert is_accepted(fleet, new_token)
+
+
+def test_installed_secrets_outlast_their_directory(fleet):
+    expected = get_admin_tokens(fleet)
+    shutil.rmtree(fleet.directory / "vault")
+    fleet.run_json("a", "up")
+    assert get_admin_tokens(fleet) == expected
