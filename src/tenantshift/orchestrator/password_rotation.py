@@ -3,6 +3,7 @@
 Each `ALTER ROLE` picks its own salt, but PgBouncer has one hash per role name.
 """
 
+import asyncio
 import contextlib
 import itertools
 import math
@@ -10,6 +11,7 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 
 import structlog
+from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import Recipient, get_recipient
@@ -71,11 +73,16 @@ async def copy_verifier(
 
 async def complete_rotation(core: OrchestratorCore, role: str) -> None:
     """Servers that do not answer, or where no tenant uses `role`, take no part."""
+    get_time = asyncio.get_running_loop().time
+    reference_time = get_time() + REPLY_TIMEOUT_SECONDS
 
     async def fetch_history(recipient: Recipient) -> VerifierHistory | None:
+        """Each age is that at `reference_time`, because the agents answer at different times."""
         with contextlib.suppress(TenantshiftError):
             request = GetVerifierHistory(role, **recipient)
-            return await core.commands.send(request, REPLY_TIMEOUT_SECONDS)
+            if history := await core.commands.send(request, REPLY_TIMEOUT_SECONDS):
+                age_seconds = history.age_seconds + reference_time - get_time()
+                return replace(history, age_seconds=age_seconds)
         return None
 
     recipients = list(map(get_recipient, core.fleet.list_pooled_servers()))

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
+from tenantshift.postgres.access.commit_times import find_commit_time
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.protocol.errors import RefusedError
@@ -58,10 +59,12 @@ FROM pg_authid r LEFT JOIN granted ON granted.role = r.oid
 WHERE rolcanlogin AND NOT rolsuper AND rolname <> '{POOLER_ADMIN_ROLE}'
     AND coalesce(rolvaliduntil > now(), true) ORDER BY 1
 """
-_PASSWORD_AGE_QUERY = """
-SELECT date_part('epoch', clock_timestamp() - pg_xact_commit_timestamp(xmin)) FROM pg_authid
-WHERE rolname = %s AND rolpassword = %s AND current_setting('track_commit_timestamp')::bool
+_PASSWORD_COMMIT_QUERY = """
+SELECT xmin::text::int8, CASE WHEN current_setting('track_commit_timestamp')::bool
+    THEN date_part('epoch', pg_xact_commit_timestamp(xmin)) END
+FROM pg_authid WHERE rolname = %s AND rolpassword = %s
 """
+_CLOCK_QUERY = "SELECT date_part('epoch', clock_timestamp())"
 _POOL_MODES_QUERY = f"""
 SELECT oid, split_part(setting, '=', 2) FROM pg_database LEFT JOIN (
     pg_db_role_setting JOIN unnest(setconfig) setting
@@ -111,6 +114,7 @@ class ShardDirectories:
         self._directories: dict[tuple[int, int], DatabaseDirectory] = {}
         self._snapshot_time = -math.inf
         self._copied_verifiers: dict[str, tuple[str, float]] = {}  # by role, with an expiry time
+        self._commit_times: dict[str, tuple[float, float | None]] = {}  # after `changed_at`
 
     async def get_directory(self, shard_index: int, shard_count: int) -> DatabaseDirectory:
         await self._refresh_snapshot()
@@ -123,17 +127,31 @@ class ShardDirectories:
         role = self._snapshot.roles.get(request.role)
         if role and role.used_databases and role.verifier != NO_VERIFIER:
             is_stored_password = await self._is_stored_password(request.role, role.verifier)
-            ages = await self._server.fetch_column(_PASSWORD_AGE_QUERY, request.role, role.verifier)
+            age_seconds = await self._read_password_age(request.role, role)
             now = self._get_time()
             copied, expiry_time = self._copied_verifiers.get(request.role, (None, now))
             return VerifierHistory(
                 role.verifier,
                 role.earlier_verifiers,
-                max([now - role.changed_at, *filter(None, ages)]),  # Each is a lower bound.
+                max(now - role.changed_at, age_seconds),  # Each is a lower bound.
                 copied if now < expiry_time else None,
                 is_stored_password,
             )
         return None
+
+    async def _read_password_age(self, name: str, role: _LoginRole) -> float:
+        """Return the seconds since the commit of the role's hash, or 0 if that time is unknown."""
+        changed_at, commit_time = self._commit_times.get(name, (-math.inf, None))
+        if changed_at < role.changed_at:
+            commit_time = None
+            rows = await self._server.fetch_rows(_PASSWORD_COMMIT_QUERY, name, role.verifier)
+            for xid, tracked_time in rows:
+                commit_time = tracked_time or await find_commit_time(self._server, xid)
+            self._commit_times[name] = role.changed_at, commit_time
+        if commit_time is None:
+            return 0.0
+        (now,) = await self._server.fetch_column(_CLOCK_QUERY)
+        return float(now - commit_time)
 
     async def _is_stored_password(self, name: str, verifier: str) -> bool:
         password = self._get_passwords().get(name)

@@ -85,7 +85,7 @@ def test_address_rule_applies_to_a_client_of_pgbouncer(cluster, tenant):
         assert client.recv(1) == b"E"  # an error, and no request for the password
 
 
-@pytest.mark.xfail(reason="access-9: agents sample hashes", raises=(AssertionError, TimeoutError))
+@pytest.mark.xfail(reason="access-9: a reply can be late", raises=(AssertionError, TimeoutError))
 def test_later_of_two_passwords_is_copied(cluster, tenant):
     AdoptedTenant(cluster, owner=tenant.owner).move()
     tenant.assert_can_read()  # Hashes are copied only for a role that has a pool in PgBouncer.

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import time
 
 import pytest
 
+from tenantshift.postgres.access import commit_times
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.shard_directories import ShardDirectories
 from tenantshift.protocol.errors import RefusedError
@@ -22,9 +24,9 @@ from tests.postgres.support import (
 RECIPIENT = {"server": SOURCE, "incarnation": 1}
 
 
-@pytest.fixture(scope="module")
-def cluster(create_shared_cluster):
-    postgres = {"parameters": {"track_commit_timestamp": "on"}}
+@pytest.fixture(scope="module", params=["on", "off"])
+def cluster(create_shared_cluster, request):
+    postgres = {"parameters": {"track_commit_timestamp": request.param}}
     return create_postgres_cluster(
         create_shared_cluster, 1, app_server_count=0, orchestrator_count=1, postgres=postgres
     )
@@ -42,14 +44,18 @@ def open_directories(tenant):
         yield ShardDirectories(server, list_locations, int, lambda: {tenant.owner: "first"})
 
 
-async def test_age_of_a_password_counts_from_its_commit(tenant):
+@pytest.mark.parametrize("later_statement", ["SELECT", "SELECT pg_switch_wal()"])
+async def test_age_of_a_password_counts_from_its_commit(tenant, monkeypatch, later_statement):
+    monkeypatch.setattr(commit_times, "SEARCH_TIMEOUT_SECONDS", 600)
     request = GetVerifierHistory(tenant.owner, **RECIPIENT)
     with open_directories(tenant) as directories:
         await directories.get_verifier_history(request)
-        tenant.execute(SOURCE, "ALTER ROLE {0} PASSWORD 'second'")
+        started_at = time.monotonic()
+        tenant.execute(SOURCE, "ALTER ROLE {0} PASSWORD 'second'", later_statement)
         await asyncio.sleep(1.1)
 
-        assert (await directories.get_verifier_history(request)).age_seconds > 1
+        history = await directories.get_verifier_history(request)
+        assert 1 < history.age_seconds < time.monotonic() - started_at + 1
 
 
 async def test_unification_keeps_a_password_that_only_this_host_stores(tenant):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenantshift.verification.polling import wait_until
 from tests.postgres.objects.databases import (
     REFERENCE,
     SOURCE,
@@ -170,6 +171,33 @@ def test_late_row_gets_its_index_entry(servers, script):
     assert move["phase"] == "succeeded", move["error"]
     pair.assert_move_succeeds("dump", SOURCE)
     pair.assert_equal()
+
+
+def test_vacuum_during_a_read_of_a_superusers_table_rolls_no_move_back(servers):
+    """pgcopy-18. The planner evaluates `wait_for_lock`, after it has inlined the first index."""
+    script = f"""-- superuser setup\n{PRIVATE_FUNCTION} GRANT ALL ON FUNCTION fold TO PUBLIC;
+    ALTER TABLE person ENABLE ROW LEVEL SECURITY, SET (autovacuum_enabled = off);
+    CREATE FUNCTION wait_for_lock() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+        PERFORM pg_advisory_xact_lock_shared(18); RETURN 0; END $$;
+    CREATE INDEX waiting ON person ((id + wait_for_lock())); DELETE FROM person WHERE id > 2000"""
+    pair = DatabasePair(servers, parse_case(script))
+    for index in (
+        "person_fold_idx",
+        "waiting",
+    ):  # Their check would plan first, and ignores errors.
+        servers.cluster.run_json(
+            "tenant", "accept-difference", pair.tenant, f"index:public.{index}"
+        )
+    query = (
+        "SELECT count(*) FROM pg_locks WHERE (locktype, objid, granted) = ('advisory', 18, false)"
+    )
+    with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as connection:
+        connection.execute("SELECT pg_advisory_lock(18)")
+        operation_id = pair.start_move("dump")
+        wait_until(lambda: fetch_value(connection, query), "the agent plans a read")
+        connection.execute("VACUUM ANALYZE person")
+    move = pair.finish_move(operation_id)
+    assert move["phase"] == "succeeded", move["error"]
 
 
 @pytest.mark.parametrize(

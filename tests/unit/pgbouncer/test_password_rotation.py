@@ -1,12 +1,15 @@
+import asyncio
 import math
+from types import SimpleNamespace
 
 import pytest
 
+from tenantshift.orchestrator import password_rotation
 from tenantshift.orchestrator.password_rotation import (
     choose_common_verifier,
     choose_equivalent_verifier,
 )
-from tenantshift.protocol.poolers import VerifierHistory
+from tenantshift.protocol.poolers import ReplaceVerifier, VerifierHistory
 
 
 @pytest.mark.parametrize(
@@ -46,3 +49,26 @@ def test_hashes_of_the_stored_password_become_the_most_common_or_oldest(verifier
         for age_seconds, verifier in enumerate(verifiers)
     ]
     assert choose_equivalent_verifier(histories) == expected
+
+
+async def test_agent_that_answers_later_does_not_make_its_password_older(monkeypatch):
+    loop, replacements = asyncio.get_running_loop(), []
+    clock = SimpleNamespace(now=0)
+    monkeypatch.setattr(loop, "time", lambda: clock.now)
+    commit_times = {"earlier": -2, "later": -1}
+
+    async def send_request(request, timeout_seconds):
+        if isinstance(request, ReplaceVerifier):
+            return replacements.append((request.server, request.verifier))
+        clock.now += 1.5
+        return VerifierHistory(request.server, ("old",), clock.now - commit_times[request.server])
+
+    core = SimpleNamespace(
+        commands=SimpleNamespace(send=send_request),
+        fleet=SimpleNamespace(list_pooled_servers=lambda: commit_times),
+    )
+    monkeypatch.setattr(
+        password_rotation, "get_recipient", lambda name: {"server": name, "incarnation": 1}
+    )
+    await password_rotation.complete_rotation(core, "app")
+    assert replacements == [("earlier", "later")]

@@ -37,9 +37,13 @@ The planner parses the body of an SQL function to inline it, which needs the use
 """
 
 
+def is_permission_error(error: SqlError) -> bool:
+    return error.sqlstate == _PERMISSION_SQLSTATE
+
+
 def explain_error(error: SqlError) -> str:
     """`error` is from a statement that evaluates a table's expressions."""
-    if error.sqlstate != _PERMISSION_SQLSTATE:
+    if not is_permission_error(error):
         return str(error)
     return (
         f"{error}: grant that to the table's owner. If the owner is a superuser, grant it to "

@@ -22,6 +22,7 @@ from tenantshift.postgres.schema.substitute_owner import (
     INLINING_ROLE,
     SUBSTITUTE_OWNER,
     explain_error,
+    is_permission_error,
 )
 from tenantshift.postgres.schema.tables import ALL_ROWS, BASE_TYPES, SqlTable
 from tenantshift.postgres.schema.unsupported import format_acceptance_fix, read_accepted_differences
@@ -40,6 +41,7 @@ RELATION_BATCH_SIZE = 100
 """With its indexes, a batch takes a few hundred of a default server's 6,400 lock table entries."""
 MAX_QUERY_BYTES = 64 << 20
 """The server buffers the result of a confined query, so a large table is read in parts."""
+MAX_REPETITION_COUNT = 5
 
 _WITHOUT_INDEXES = {f"enable_{scan}": "off" for scan in ("indexscan", "bitmapscan", "nestloop")}
 _DATATYPE_MISMATCH_SQLSTATE = "42804"
@@ -118,6 +120,7 @@ class SourceReader:
         self._search_path = search_path
         self._access: dict[str, _Access] = {}
         self._access_rows: list[tuple[Any, ...]] = []
+        self._has_preparation = False
         self._prepared_names: set[str] | None = None
         self._accepted_differences: set[str] = set()
 
@@ -145,7 +148,7 @@ class SourceReader:
             roles[role_oid], view = role, ReadView(name, oid, role_oid, is_sequence)
             preparation: tuple[str, ...] = ()
             if inliner_oid:
-                roles[inliner_oid] = inliner
+                roles[inliner_oid], self._has_preparation = inliner, True
                 views.append(ReadView(name, oid, inliner_oid, is_sequence=False, is_empty=True))
                 query = f"SELECT FROM {views[-1].name}"
                 query = build_confined_query(inliner_oid, self._search_path, query, [])
@@ -183,13 +186,27 @@ class SourceReader:
         """Return the FROM item by which a query must refer to the relation `name`."""
         return self._get_access(name).source
 
-    async def _read_statements(self, name: str, *statements: str) -> AsyncIterator[RowChunk]:
+    async def _run_statements(self, statements: Sequence[str]) -> AsyncIterator[RowChunk]:
+        """Repeat `statements` if a cache invalidation may have undone their `preparation`."""
         statements = "SAVEPOINT scan", *statements, "ROLLBACK TO scan", "RELEASE scan"
+        remaining_count = MAX_REPETITION_COUNT if self._has_preparation else 0
+        while True:
+            try:
+                async for chunk in read_chunks(self._session, *statements):
+                    remaining_count = 0
+                    yield chunk
+                return
+            except SqlError as error:
+                await self._session.execute("ROLLBACK TO scan", "RELEASE scan")
+                if not (remaining_count and is_permission_error(error)):
+                    raise
+                remaining_count -= 1
+
+    async def _read_statements(self, name: str, *statements: str) -> AsyncIterator[RowChunk]:
         try:
-            async for chunk in read_chunks(self._session, *statements):
+            async for chunk in self._run_statements(statements):
                 yield chunk
         except SqlError as error:
-            await self._session.execute("ROLLBACK TO scan", "RELEASE scan")
             if error.sqlstate in (*_UNDEFINED_OBJECT_SQLSTATES, _DATATYPE_MISMATCH_SQLSTATE):
                 raise SqlError(f"the schema changed during the move: {name}: {error}") from None
             raise SqlError(f"cannot read {name}: {explain_error(error)}") from None
