@@ -17,6 +17,7 @@
 - **Rejected.** A default `statement_timeout`: it would interrupt `DROP DATABASE`, and does not cover a commit's wait for standbys.
 - **Remainder.** A *prepared* transaction that has changed the database's row is not rolled back, because its coordinator may have committed. The step then waits, and names it.
 - **Why the wait has no fix once the transaction is prepared.** Opening the database updates that row, and only the coordinator [knows how the transaction must end](record-3-prepared-grant-blocks-deletion.md).
-- **Prevention, rejected without an attempt.** If the freeze kept the row locked, a waiting `GRANT` would get it just before the handoff. A freeze by [login block](restore-2-prepared-grant-of-a-held-copy.md) would admit superusers.
+- **Detection before the handoff does not help.** A transaction from before the freeze already fails the freeze. After it, the rollback is what waits: in a trial with `psql` on version 17, an `UPDATE`, `ALLOW_CONNECTIONS` and `RENAME` all timed out.
+- **Prevention, tried there too.** The freeze's session kept the row locked. A waiting `GRANT` got it between that commit and the rename, and was prepared. A freeze by [login block](restore-2-prepared-grant-of-a-held-copy.md) would admit superusers.
 - **Cost.** An operator's open `GRANT ... ON DATABASE` can lose its connection. One query every 0.25 s while a statement is slow.
 - **Test.** `tests/postgres/test_blocked_cutovers.py`, `tests/postgres/test_interference.py`.

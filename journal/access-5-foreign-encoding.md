@@ -7,5 +7,5 @@
 - **Rejected.** `surrogateescape`: a lone surrogate fails later, in a reply or a log line.
 - **Follow-up.** Such a name among a tenant's former roles, or the source's other roles, also refused the move, even after a rename. Those lists now omit it.
 - **Second follow-up.** Comments, labels and settings with such bytes refused the move too. The transaction that stores their escapes now replaces them with the original bytes, through a temporary function, because `convert_from` rejects them. Index builds decode a setting in the database's encoding.
-- **Remainder.** A role's *name* with such bytes still rolls the move back. Every lookup and every `GRANT` on the maintenance database would need its OID instead, which was not attempted.
+- **Remainder.** A role's *name* with such bytes still rolls the move back. In a trial with `psql` on version 17, no client encoding could send the name, but an `UPDATE` of `pg_authid` and a `GRANT` built on the server could. `pg_dump` then printed other bytes for that grantee. Every lookup and statement about roles would need this form, so the product was not changed.
 - **Test.** `tests/postgres/test_foreign_encodings.py`, `tests/unit/concurrency/test_supervision.py`.

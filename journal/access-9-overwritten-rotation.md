@@ -11,15 +11,18 @@ passwords are equal.
 change on an updated server continues that rotation. `role sync` now also compares and swaps, so a delayed request
 cannot restore an older password.
 
-**Follow-up.** With `track_commit_timestamp`, a hash's age counts from its commit. `up` does not turn that on: it needs a restart, and
-adds files and a lock to every commit, which was not measured. See `tests/postgres/access/test_password_rotation.py`.
+**Follow-up.** Agents read the hashes once a second, so either of two passwords within that second could win. A hash's age now counts from
+its commit. Without `track_commit_timestamp`, the agent searches the WAL backwards for the commit record of the role's row, once for
+each conflicting change. The orchestrator also corrects each age for the time of its reply.
 
-**Remainder.** Otherwise agents read the hashes once a second. Of two different passwords that are set within that time on two
-servers, either can win. So it can if an agent's reply is delayed for longer than the time between them. Copying neither would stop
-logins after each script that sets one password on all servers.
+**Rejected.** `track_commit_timestamp = on` by default. By computation, it adds up to 2 GB and 7,600 files to each instance, against the file budget.
+Copying neither hash would stop logins after each script that sets one password on all servers.
 
-`test_later_of_two_passwords_is_copied`, an expected failure, passed its one run with `track_commit_timestamp = on`. That default is still to be tried
-against rewinds, upgrades and the file budget.
+**Cost.** The search reads at most 256 MiB, for at most 0.5 s.
 
-**Test.** `tests/unit/pgbouncer/test_password_rotation.py`, and `test_late_synchronization_keeps_a_newer_password` in
+**Remainder.** Either password can win if they are closer than the delay of an agent's reply. The uncertainty of a second remains if the search
+fails: under very heavy writes, or after a change in a subtransaction. `test_later_of_two_passwords_is_copied` sets them milliseconds apart.
+It failed before and passes now, but stays an expected failure, because a busy machine can delay a reply for that long.
+
+**Test.** `test_password_rotation.py` in `tests/unit/pgbouncer` and `tests/postgres/access`, and `test_late_synchronization_keeps_a_newer_password` in
 `tests/postgres/access/test_revocations.py`.

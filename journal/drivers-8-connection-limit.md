@@ -9,7 +9,8 @@ connect to a database that has a limit with `replication=database`. Such a sessi
 binds its parameters. As a check, 281 tests of copies passed with this mode forced on for databases without a limit.
 
 Raising the limit during the move was rejected: it would have to be restored after every crash, promotion and concurrent
-`ALTER DATABASE`.
+`ALTER DATABASE`. In a trial with `psql` on version 17, a committed increase admitted the client and outlasted a crash. An uncommitted one,
+which a crash would undo, admitted nobody.
 
 **Cost and remainder.** Standbys and streams need WAL senders too. On a server with such a database, these sessions get half of the
 spare ones: with the default of 10 and no standby, 4 sessions, and 5 streams instead of 9. A move uses up to three sessions.

@@ -8,5 +8,7 @@
 that role no more than it would give a missing one.
 
 **Remainder.** `tenant create --owner` and `tenant adopt` do not enable such a role, because they cannot tell it from a group.
+Two fixes were rejected without a change of code. Copying another server's login of that name would give its password access to a group's new tenant.
+A role setting that survives a dump would outlast an operator's `ALTER ROLE ... LOGIN`, and later turn a suspension into an agent's.
 
 **Test.** `test_disabled_role_that_a_dump_has_restored_gets_its_login_back` in tests/postgres/access/test_roles.py.

@@ -14,7 +14,10 @@ it may use the schemas that an ordinary role was granted, and superusers' functi
 **Follow-up.** The source's planner inlines an SQL function that `PUBLIC` may execute, which needs the schemas in its body. A live
 database's grants must not change, and a view of all rows for the ordinary role would bypass row security. So before each read, that role
 plans a view without rows. The session caches the inlined expressions, and the substitute's query uses them.
-That costs one more plan for each read of such a table. A cache invalidation between the two statements still rolls the move back,
-and the source does not check that index's entries.
+That costs one more plan for each read of such a table. The source does not check that index's entries.
 
-**Test.** `tests/postgres/objects/test_ordinary_schemas.py`: the cases `function_that_needs_grants`, `row_security` and `inlined_function`.
+**Second follow-up.** A `VACUUM` between the two statements cleared that cache, and rolled the move back. Such a read is now repeated up to five times,
+unless it has returned rows.
+
+**Test.** `tests/postgres/objects/test_ordinary_schemas.py`: the cases `function_that_needs_grants`, `row_security` and `inlined_function`,
+and `test_vacuum_during_a_read_of_a_superusers_table_rolls_no_move_back`.
