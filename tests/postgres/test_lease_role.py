@@ -4,6 +4,9 @@ import json
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import add_external_server, run_external_server
+from tests.postgres.poolers import POOLER, wait_for_problem
+from tests.postgres.replicated_server import create_server
+from tests.postgres.support import connect_to_server, fetch_value
 
 
 def test_doctor_names_a_pg_hba_rule_that_rejects_the_lease_role(create_cluster):
@@ -40,3 +43,18 @@ def test_status_names_the_cause_if_the_lease_role_cannot_be_provided(create_clus
             cluster.run_json("tenant", "create", "acme")
             wait_until(is_reported, "status reports the role")
         wait_until(lambda: not is_reported(), "the role is provided")
+
+
+def test_status_names_a_server_that_rejects_the_password_of_the_lease_role(create_cluster):
+    cluster = create_server(create_cluster, 2)
+    cluster.create_tenants("db-0", file_count=0)
+    with connect_to_server(cluster, "db-0") as connection:
+        query = "SELECT bool_or(rolcanlogin) FROM pg_roles WHERE rolname = 'tenantshift_sidecar'"
+        wait_until(lambda: fetch_value(connection, query), "the agent has provided the role")
+        connection.execute("ALTER ROLE tenantshift_sidecar PASSWORD 'changed'")
+    cluster.run_json("restart", POOLER)  # Its first check comes sooner than a later one.
+
+    assert wait_for_problem(cluster, "pgbouncer_password_rejected")["server"] == "db-0"
+
+    cluster.run_json("restart", "db-0-0", "db-0-1")
+    wait_until(lambda: not cluster.run_json("status")["problems"], "the agent has set it again")

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from functools import partial
 from typing import NamedTuple
 
@@ -21,16 +21,21 @@ from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.poolers import TIMELINE_QUERY, ConfirmPrimary
-from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS, DatabaseLocation
+from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE, PRIMARY_LEASE_SECONDS, DatabaseLocation
+from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import ServerEndpoint
 from tenantshift.router.postgres_primary import confirm_primary
-from tenantshift.runtime.libpq import NETWORK_TIMEOUTS, describe_error, open_connection
+from tenantshift.runtime.libpq import NETWORK_TIMEOUTS, Connection, describe_error, open_connection
 
 RENEWAL_INTERVAL_SECONDS = 0.5
 AGENT_TIMEOUT_SECONDS = 0.6
 DIRECT_RENEWAL_AGE_SECONDS = 1.25
 """When the agents have renewed nothing for this long, the supervisor commits by itself."""
 DIRECT_RENEWAL_INTERVAL_SECONDS = 0.25
+LOGIN_CHECK_INTERVAL_SECONDS = 30.0
+LOGIN_RETRY_SECONDS = 3.0
+MIN_REJECTION_COUNT = 2
+"""An agent sets the role's password just after its first commit."""
 RETENTION_SECONDS = 5.0
 SUPERSEDED_SECONDS = 30.0
 """A primary gets no lease for this long after an agent has reported a later timeline."""
@@ -61,6 +66,7 @@ class _RenewedLease:
         self.requested_at = get_boot_time()
         self.is_granted = asyncio.Event()
         self.tasks: list[asyncio.Task[None]] = []
+        self.rejection_count = 0  # of consecutive logins, because of their password
         self._key = key
         self._notify = notify
         self._database = "postgres"
@@ -113,19 +119,38 @@ class _RenewedLease:
     def _get_age_seconds(self) -> float:
         return get_boot_time() - (self.expiry - PRIMARY_LEASE_SECONDS)
 
-    async def _commit_until_agents_renew(self, parameters: Mapping[str, str]) -> None:
-        """A commit has no timeout: an abandoned one would keep its backend until it ends."""
-        host, port, timeline = self._key
-        connection = await open_connection(
-            host=host,
-            port=port,
+    async def check_password(
+        self, get_parameters: Callable[[], Mapping[str, str]], lock: asyncio.Lock
+    ) -> None:
+        """Otherwise a rejected password would go unnoticed until no agent answers."""
+        await self.is_granted.wait()
+        while True:
+            await asyncio.sleep(LOGIN_RETRY_SECONDS)
+            is_rejected = False
+            try:
+                async with lock:
+                    (await self._connect(get_parameters())).pgconn.finish()
+            except psycopg.Error as error:
+                is_rejected = "password authentication failed" in str(error)
+            self.rejection_count = self.rejection_count + 1 if is_rejected else 0
+            if not is_rejected:
+                await asyncio.sleep(LOGIN_CHECK_INTERVAL_SECONDS - LOGIN_RETRY_SECONDS)
+
+    async def _connect(self, parameters: Mapping[str, str]) -> Connection:
+        return await open_connection(
+            host=self._key.host,
+            port=self._key.port,
             dbname=self._database,
             tcp_user_timeout=5000,
             **NETWORK_TIMEOUTS,
             **parameters,
         )
+
+    async def _commit_until_agents_renew(self, parameters: Mapping[str, str]) -> None:
+        """A commit has no timeout: an abandoned one would keep its backend until it ends."""
+        connection = await self._connect(parameters)
         try:
-            if await (await connection.execute(TIMELINE_QUERY)).fetchone() != (timeline,):
+            if await (await connection.execute(TIMELINE_QUERY)).fetchone() != (self._key.timeline,):
                 return
             own_expiry = self.expiry
             while self.expiry == own_expiry:
@@ -145,6 +170,7 @@ class PrimaryLeases:
         self._network = network
         self._get_parameters = get_parameters
         self._leases: dict[PrimaryKey, _RenewedLease] = {}
+        self._check_lock = asyncio.Lock()  # Many logins at once would delay the renewals.
         self.renewal = Wakeup()
         self.tasks = TaskSupervisor()
 
@@ -155,6 +181,19 @@ class PrimaryLeases:
     def has_confirmed_successor(self, key: PrimaryKey) -> bool:
         return key in self._leases and self._leases[key].successor_expiry > get_boot_time()
 
+    def list_problems(self) -> Iterator[Problem]:
+        yield from self.tasks.list_problems()
+        for lease in self._leases.values():
+            if lease.endpoint and lease.rejection_count >= MIN_REJECTION_COUNT:
+                yield Problem(
+                    kind="pgbouncer_password_rejected",
+                    message=f'has a password for "{POOLER_ADMIN_ROLE}" that {lease.endpoint.name} '
+                    "rejects, so queries wait whenever no agent answers",
+                    next_step=f"store one password with `tenantshift role password "
+                    f"{POOLER_ADMIN_ROLE}` on every host, and restart that server's agents",
+                    server=lease.endpoint.name,
+                )
+
     def request_lease(
         self, key: PrimaryKey, endpoint: ServerEndpoint | None, expiry: float = 0.0
     ) -> None:
@@ -163,6 +202,7 @@ class PrimaryLeases:
             renewals = (
                 partial(lease.renew_through_agents, self._network),
                 partial(lease.renew_directly, self._get_parameters),
+                partial(lease.check_password, self._get_parameters, self._check_lock),
             )
             description = f"renewing the lease of {key.host}:{key.port}"
             lease.tasks = [

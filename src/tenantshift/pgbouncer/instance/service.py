@@ -128,7 +128,7 @@ class PoolerService:
 
     def _list_problems(self, conflicting_roles: list[str]) -> Iterator[Problem]:
         table = self._table
-        yield from self._leases.tasks.list_problems()
+        yield from self._leases.list_problems()
         yield from self._tls_files.problems
         yield from self.reachability.list_problems()
         if self._pooler.last_error:
