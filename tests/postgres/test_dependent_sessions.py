@@ -4,44 +4,45 @@ import contextlib
 import random
 import threading
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 from psycopg.pq import ExecStatus
 
-from tenantshift.verification.polling import wait_until
+from tests.postgres.external_server import run_external_server
 from tests.postgres.support import connect_to_tenant, create_postgres_cluster
-from tests.postgres.test_pooled_clients import count_notes, create_session_tenant
+from tests.postgres.test_pooled_clients import (
+    count_notes,
+    create_session_tenant,
+    fail_first_cutover,
+)
 
 WORKER_COUNT = 8
 
 
 @pytest.fixture(scope="module")
 def cluster(create_shared_cluster):
-    return create_postgres_cluster(create_shared_cluster, app_server_count=0)
+    postgres = {"parameters": {"max_prepared_transactions": str(WORKER_COUNT)}}
+    return create_postgres_cluster(create_shared_cluster, app_server_count=0, postgres=postgres)
 
 
-def test_tenant_whose_transactions_use_two_sessions_moves(cluster):
-    """pooler-1"""
-    tenant, stopped, commits = create_session_tenant(cluster), threading.Event(), []
-
-    def run_transactions(first, second):
-        while not stopped.wait(0.003):
-            with first.transaction():
-                first.execute("INSERT INTO note DEFAULT VALUES")
-                time.sleep(random.uniform(0.005, 0.03))
-                second.execute("SELECT")
-            commits.append(None)
+def assert_tenant_moves(cluster, tenant, run_transaction, connection_count):
+    """Each worker repeats `run_transaction`, which inserts a note, and reconnects after errors."""
+    stopped, commits = threading.Event(), []
 
     def run_worker():
         while not stopped.is_set():
             try:
-                with (
-                    connect_to_tenant(cluster, tenant) as first,
-                    connect_to_tenant(cluster, tenant) as second,
-                ):
-                    run_transactions(first, second)
+                with contextlib.ExitStack() as cleanup:
+                    connections = [
+                        cleanup.enter_context(connect_to_tenant(cluster, tenant))
+                        for _ in range(connection_count)
+                    ]
+                    while not stopped.wait(0.003):
+                        run_transaction(*connections)
+                        commits.append(None)
             except psycopg.Error:
                 time.sleep(0.05)
 
@@ -55,6 +56,36 @@ def test_tenant_whose_transactions_use_two_sessions_moves(cluster):
         worker.result()
     assert result.returncode == 0, result.stdout
     assert count_notes(cluster, tenant) == len(commits)
+
+
+def test_tenant_whose_transactions_use_two_sessions_moves(cluster):
+    """pooler-1"""
+    tenant = create_session_tenant(cluster)
+
+    def run_transaction(first, second):
+        with first.transaction():
+            first.execute("INSERT INTO note DEFAULT VALUES")
+            time.sleep(random.uniform(0.005, 0.03))
+            second.execute("SELECT")
+
+    assert_tenant_moves(cluster, tenant, run_transaction, connection_count=2)
+
+
+def test_sessions_finish_their_two_phase_commits_before_a_cutover(cluster):
+    """cutover-4"""
+    tenant = create_session_tenant(cluster)
+
+    def run_transaction(connection):
+        name = uuid.uuid4()
+        connection.execute(f"BEGIN; INSERT INTO note DEFAULT VALUES; PREPARE TRANSACTION '{name}'")
+        time.sleep(0.02)
+        try:
+            connection.execute(f"COMMIT PREPARED '{name}'")
+        except psycopg.OperationalError:  # A coordinator recovers on a new connection.
+            with connect_to_tenant(cluster, tenant) as replacement:
+                replacement.execute(f"COMMIT PREPARED '{name}'")
+
+    assert_tenant_moves(cluster, tenant, run_transaction, connection_count=1)
 
 
 def test_session_whose_pipeline_never_drains_prevents_no_move(cluster):
@@ -86,20 +117,39 @@ def test_session_whose_pipeline_never_drains_prevents_no_move(cluster):
 
 
 def test_idle_session_stays_connected_if_the_cutover_gives_up(cluster):
-    tenant, agent_log = create_session_tenant(cluster), cluster.get_primary("db-0").log_file
+    tenant = create_session_tenant(cluster)
     with (
         contextlib.closing(connect_to_tenant(cluster, tenant)) as leader,
         contextlib.closing(connect_to_tenant(cluster, tenant)) as writer,
     ):
         leader.execute("SELECT pg_advisory_lock(1)")
-        with cluster.pause_operation_at(
-            "server.before_freeze", "move", tenant, "--to=db-1"
-        ) as move:
-            writer.execute("BEGIN; INSERT INTO note DEFAULT VALUES")
-            retry_count = agent_log.read_text().count("export_retrying")
-        wait_until(
-            lambda: agent_log.read_text().count("export_retrying") > retry_count, "it unfreezes"
-        )
+        move = fail_first_cutover(cluster, tenant, writer)
         leader.execute("SELECT")
         writer.execute("COMMIT")
         move.assert_ends_in("succeeded")
+
+
+def assert_pipelined_batch_ends(cluster, tenant, target):
+    """A cutover begins during the second of two batches."""
+    cluster.run_json("tenant", "pool-mode", tenant, "session")
+    with contextlib.closing(connect_to_tenant(cluster, tenant)) as client:
+        with cluster.pause_operation_at("server.before_freeze", "move", tenant, f"--to={target}"):
+            client.pgconn.enter_pipeline_mode()
+            for seconds in (b"0.1", b"2"):
+                client.pgconn.send_query_params(b"SELECT pg_sleep($1)", [seconds])
+                client.pgconn.pipeline_sync()
+        result = [client.pgconn.get_result() for _ in range(4)][-1]
+        assert result.command_status == b"SELECT 1", result.error_message
+
+
+@pytest.mark.extended
+def test_session_keeps_its_pipelined_batch_on_a_server_with_a_unix_socket(create_cluster):
+    """connector-3"""
+    with run_external_server(standby_count=0) as (source,):
+        source.crash()
+        source.start("-o", f"-k {source.data_directory}")
+        cluster = create_postgres_cluster(create_cluster, 1, app_server_count=0)
+        conninfo = f"host={source.data_directory} port={source.port} user=postgres dbname=postgres"
+        cluster.run_json("server", "add", "db-1", f"--connection-string={conninfo}")
+        cluster.run_json("tenant", "create", "acme", "--server=db-1")
+        assert_pipelined_batch_ends(cluster, "acme", "db-0")

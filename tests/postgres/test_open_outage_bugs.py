@@ -2,15 +2,18 @@
 
 import asyncio
 import contextlib
+import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
+from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import add_external_server, run_external_server, run_program
 from tests.postgres.poolers import (
+    POOLER,
     list_sidecars,
     open_mock_source,
 )
@@ -21,6 +24,7 @@ from tests.postgres.support import (
     fetch_value,
     get_standby_agent,
 )
+from tests.postgres.test_dependent_sessions import assert_pipelined_batch_ends
 from tests.postgres.test_unknown_handoffs import (
     accepts_connections,
     kill_processes,
@@ -138,3 +142,12 @@ def test_tenant_moves_while_a_pipeline_never_drains(cluster, tenant):
                 for _ in range(3):  # the rows, their end, and the reply to Sync
                     pgconn.get_result()
     assert move.returncode == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root runs PgBouncer as another user")
+@pytest.mark.xfail(reason="connector-3: RECONNECT ends the session", raises=AssertionError)
+def test_session_keeps_its_pipelined_batch_without_cap_sys_ptrace(cluster, tenant):
+    cluster.get_process(POOLER).kill()
+    argv = ["setpriv", "--bounding-set=-sys_ptrace", DEFAULT_EXECUTABLE, "up", cluster.fleet_file]
+    subprocess.run(argv, cwd=cluster.directory, env=cluster.environment, check=True)
+    assert_pipelined_batch_ends(cluster, tenant, "db-1")

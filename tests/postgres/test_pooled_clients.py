@@ -413,23 +413,25 @@ def test_idle_client_that_keeps_its_server_connection_prevents_no_move(cluster, 
         cluster.run_json("move", tenant, "--to=db-1")
 
 
+def fail_first_cutover(cluster, tenant, connection):
+    """Return the move once it has given up on a transaction, which `connection` leaves open."""
+    agent_log = cluster.get_primary("db-0").log_file
+    with cluster.pause_operation_at("server.before_freeze", "move", tenant, "--to=db-1") as move:
+        connection.execute("BEGIN; INSERT INTO note DEFAULT VALUES")
+        retry_count = agent_log.read_text().count("export_retrying")
+    wait_until(lambda: agent_log.read_text().count("export_retrying") > retry_count, "it unfreezes")
+    return move
+
+
 def test_session_keeps_its_open_transaction_while_a_cutover_waits(cluster):
     tenant, is_finished = create_session_tenant(cluster), threading.Event()
     arguments = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster), is_finished
-    agent_log = cluster.get_primary("db-0").log_file
     with contextlib.ExitStack() as cleanup:
         connection = cleanup.enter_context(contextlib.closing(connect_to_tenant(cluster, tenant)))
         executor = cleanup.enter_context(ThreadPoolExecutor())
         cleanup.callback(is_finished.set)
         writer = executor.submit(write_in_sessions, *arguments)
-        with cluster.pause_operation_at(
-            "server.before_freeze", "move", tenant, "--to=db-1"
-        ) as move:
-            connection.execute("BEGIN; INSERT INTO note DEFAULT VALUES")
-            retry_count = agent_log.read_text().count("export_retrying")
-        wait_until(
-            lambda: agent_log.read_text().count("export_retrying") > retry_count, "it unfreezes"
-        )
+        move = fail_first_cutover(cluster, tenant, connection)
         connection.execute("COMMIT")
         move.assert_ends_in("succeeded")
 

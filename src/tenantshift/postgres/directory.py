@@ -32,11 +32,15 @@ SELECT tenant, epoch, oid, name, pg_get_userbyid({OWNER_EXPRESSION})
 FROM unnest(%s::text[], %s::bigint[]) copies(tenant, epoch)
 JOIN tenantshift.databases USING (tenant, epoch) JOIN pg_database d ON datname = name
 """
-# Between two pipelined batches, a backend is idle without a wait event.
-_BUSY_BACKENDS_QUERY = """
+# Between two pipelined batches, a backend is idle without a wait event. A session that has
+# prepared a transaction must still resolve it, because the fence waits for that.
+_BUSY_BACKENDS_QUERY = r"""
 SELECT pid, wait_event IS NOT DISTINCT FROM 'ClientRead', coalesce(xact_start::text, '')
 FROM pg_stat_activity
-WHERE pid = ANY(%s::int[]) AND state <> 'disabled' AND (state <> 'idle' OR wait_event IS NULL)
+WHERE pid = ANY(%s::int[]) AND state <> 'disabled' AND CASE
+    WHEN state <> 'idle' OR wait_event IS NULL THEN true
+    WHEN datname IN (SELECT database FROM pg_prepared_xacts) THEN query ~* 'prepare\s+transaction'
+END
 """
 # An idle backend that is not in ClientRead may still be sending its reply.
 _IDLE_TERMINATION_QUERY = """

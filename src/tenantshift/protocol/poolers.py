@@ -141,7 +141,7 @@ class BusyBackend(Struct, frozen=True):
 
 
 class GetBusyBackends(ServerRequest[dict[int, BusyBackend]], frozen=True):
-    """The reply has those of `pids` that are in a transaction, or about to start one."""
+    """The reply has those of `pids` that are in a transaction, a pipeline or a two-phase commit."""
 
     pids: list[int]
 
