@@ -335,6 +335,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [pool-reset: asyncpg raised an error after a successful commit (partly open)](pool-reset-after-commit.md)
 - [pooler-1: A session-pooled tenant whose transactions use two connections does not move](pooler-1-dependent-sessions.md)
 - [pooler-2: A revoked login that owns a database reads a moved tenant](pooler-2-revoked-owner.md)
+- [pooler-password: `status` did not report a rejected password of `tenantshift_sidecar`](pooler-password-rejected.md)
 - [Direct writes to PostgreSQL's catalogs](postgres-catalog-writes.md)
 - [A rewrite during a slot's creation broke its stream](postgres-ddl-during-slot-creation.md)
 - [Verification omitted definitions, and trusted what it did not list](postgres-definition-inventory.md)

@@ -10,8 +10,8 @@ An idle session that a transaction may wait for, as for its advisory lock, is [t
 
 **Cost.** Two more requests to the agent in the pause. Idle sessions wait for the busy ones, but stay connected if the cutover gives up.
 
-**Remainder.** The old behaviour remains for a supervisor without `CAP_SYS_PTRACE`, which cannot stop a client, and for a server on a Unix socket.
-There `SHOW SERVERS` has the postmaster's process ID for every connection, so the supervisor cannot tell which client's backend is busy.
+**Remainder.** The old behaviour remains for a supervisor without `CAP_SYS_PTRACE`, which cannot stop a client.
+A server on a Unix socket was listed here too, but its test passes.
 
 **Test.** `test_session_keeps_its_pipelined_transaction_while_a_cutover_waits` and `test_session_keeps_its_pipelined_wait_for_an_advisory_lock`
-in tests/postgres/test_pooled_clients.py.
+in tests/postgres/test_pooled_clients.py. `test_session_keeps_its_pipelined_batch_without_cap_sys_ptrace` in tests/postgres/test_open_outage_bugs.py shows the remainder.

@@ -13,7 +13,9 @@ nothing since. The source's fence then treats it as a direct connection, and end
 **Pipelines.** One that always has a statement in flight never releases its server. With session pooling, a client that has started another
 transaction during the pause now stays stopped unless its backend waits for it, so its pipeline drains.
 
-**Remainder.** With transaction pooling, such a tenant does not move.
+**Remainder.** With transaction pooling, such a tenant does not move. Stopping its client there was tried on PgBouncer 1.18, and reverted.
+All 10 moves succeeded, but three committed only the second statement of a two-statement batch. If the stop falls inside a batch, PgBouncer
+releases the server after the previous batch's reply, and sends the rest to the target. The supervisor cannot see a batch's end, as it may be encrypted.
 
 **Test.** `test_idle_client_that_keeps_its_server_connection_prevents_no_move` in tests/postgres/test_pooled_clients.py.
 `test_session_whose_pipeline_never_drains_prevents_no_move` in tests/postgres/test_dependent_sessions.py.
