@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from tenantshift.catalog.keys import SERVERS
 from tenantshift.dbserver.member import Member
 from tenantshift.orchestrator import core
 from tenantshift.protocol import admin
@@ -30,6 +31,15 @@ def step_identity_clock_back(monkeypatch):
     )
 
 
+def store_as_earlier_release(monkeypatch):
+    """Selects `remove_identities`."""
+
+
+def remove_identities(transaction):
+    server = transaction.get(SERVERS["db-1"])
+    transaction.put(SERVERS["db-1"], replace(server, erasure_identity=None, first_identity=None))
+
+
 @pytest.mark.parametrize(
     ("replica_count", "delay_seconds", "inject_fault"),
     [
@@ -37,12 +47,13 @@ def step_identity_clock_back(monkeypatch):
         (3, 3, None),
         (3, 0, None),
         (3, 0, withhold_identity_from_standbys),
-        pytest.param(
-            1,
-            0,
-            step_identity_clock_back,
-            marks=pytest.mark.xfail(reason="sequence-2", strict=True),
-        ),
+        (1, 3, step_identity_clock_back),
+        (3, 3, step_identity_clock_back),
+        (1, 0, step_identity_clock_back),
+        (3, 0, step_identity_clock_back),
+        (1, 3, store_as_earlier_release),
+        (3, 3, store_as_earlier_release),
+        (3, 0, store_as_earlier_release),
     ],
 )
 @simulate
@@ -53,6 +64,8 @@ async def test_replaced_catalog_erases_no_tenant_of_its_successor(
         await region.call("operations.submit_operation", name, spec_type(servers=["db-1"]))
         await region.wait_for("operations.get_operation", name, state="succeeded")
     await asyncio.sleep(5)
+    if inject_fault is store_as_earlier_release:
+        await region.call("core.catalog.transact", [SERVERS["db-1"]], remove_identities)
     catalog_snapshot = region.fleet.catalog.snapshot_disk()
     region.kill("db-1", "orchestrator")
     for node in region.get_nodes("db-1"):
