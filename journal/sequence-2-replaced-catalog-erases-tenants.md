@@ -23,7 +23,11 @@ catalog's incarnation would drop the tenants of the other history, if its disks 
 **Second fix.** A standby could get tenants before a heartbeat's reply gave it the identity. It now stores its ledger's identity when its
 incarnation ends.
 
-**Remainder.** Identities are ordered by their wall-clock times, because two catalogs that share no server have no other order. An earlier
-release did not record which catalog ended an incarnation.
+**Third fix.** Identities are ordered by their wall-clock times, and an earlier release did not record which catalog ended an incarnation.
+A disk is now also kept if its [first identity](admin-1-backup-after-a-catalog-recovery.md) is not the record's, which needs no order.
+A rebuild of the catalog sets that field too, because it confirms servers.
+
+**Remainder.** If an earlier release wrote both the catalog's record and the member's assignment, neither has such an identity. The disk then
+looks like that of a member that was absent during a rebuild, which must be erased.
 
 **Test.** `tests/unit/orchestrator/test_replaced_catalogs.py`.

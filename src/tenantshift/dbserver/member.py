@@ -281,8 +281,10 @@ class Member:
         stored, followed = self._stored_assignment, ended.engine.store.ledger.state.catalog
         if stored and followed and stored.catalog is None:
             catalog = replace(followed, revision=0)  # The server record's version is unknown.
+            first_identity = stored.first_identity or followed.identity
+            stored = replace(stored, catalog=catalog, first_identity=first_identity)
             with contextlib.suppress(OSError):  # Only the erasure frees a full disk.
-                await self._store_assignment(replace(stored, catalog=catalog))
+                await self._store_assignment(stored)
 
     async def _store_assignment(self, assignment: ServerAssignment) -> None:
         await self._directory.write_assignment(assignment)

@@ -101,15 +101,15 @@ class ServerAssignment(Struct, frozen=True, kw_only=True):
     def refuse_later_catalog(self, stored: "ServerAssignment | None") -> None:
         """Raise if the disk of `stored` follows a catalog that was created after its end.
 
-        That catalog has used the incarnation's number again. Identities sort by creation time.
+        That catalog has used the incarnation's number again. Identities sort by creation time,
+        but a clock can step back, so another `first_identity` counts too.
         """
-        if not (stored and stored.catalog and self.erasure_identity):
+        if not (stored and stored.catalog and stored.incarnation <= self.erasable_incarnation):
             return
-        if stored.catalog.identity > self.erasure_identity and (
-            stored.incarnation <= self.erasable_incarnation
-        ):
+        is_later = self.erasure_identity and stored.catalog.identity > self.erasure_identity
+        if is_later or stored.first_identity not in (None, self.first_identity):
             raise RefusedError(
-                f"{self.erasure_identity} ended incarnation={stored.incarnation}, but this disk "
+                f"this catalog ended incarnation={stored.incarnation}, but this disk "
                 f"has tenants of a later catalog, {stored.catalog.identity}. Stop this server's "
                 "members, start the catalog with its latest disk or an empty one, then start them"
             )

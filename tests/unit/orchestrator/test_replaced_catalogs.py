@@ -31,40 +31,57 @@ def step_identity_clock_back(monkeypatch):
     )
 
 
-def store_as_earlier_release(monkeypatch):
-    """Selects `remove_identities`."""
+def withhold_identity_after_clock_step(monkeypatch):
+    withhold_identity_from_standbys(monkeypatch)
+    step_identity_clock_back(monkeypatch)
+
+
+def run_members_of_earlier_release(monkeypatch):
+    """They store no `first_identity`."""
+    store_assignment = Member._store_assignment
+    monkeypatch.setattr(
+        Member,
+        "_store_assignment",
+        lambda member, stored: store_assignment(member, replace(stored, first_identity=None)),
+    )
 
 
 def remove_identities(transaction):
+    """As in a record of an earlier release."""
     server = transaction.get(SERVERS["db-1"])
     transaction.put(SERVERS["db-1"], replace(server, erasure_identity=None, first_identity=None))
 
 
 @pytest.mark.parametrize(
-    ("replica_count", "delay_seconds", "inject_fault"),
+    ("replica_count", "delay_seconds", "inject_fault", "is_earlier_release"),
     [
-        (1, 0, None),
-        (3, 3, None),
-        (3, 0, None),
-        (3, 0, withhold_identity_from_standbys),
-        (1, 3, step_identity_clock_back),
-        (3, 3, step_identity_clock_back),
-        (1, 0, step_identity_clock_back),
-        (3, 0, step_identity_clock_back),
-        (1, 3, store_as_earlier_release),
-        (3, 3, store_as_earlier_release),
-        (3, 0, store_as_earlier_release),
+        (1, 0, None, False),
+        (3, 3, None, False),
+        (3, 0, None, False),
+        (3, 0, withhold_identity_from_standbys, False),
+        (1, 0, step_identity_clock_back, False),
+        (3, 3, step_identity_clock_back, False),
+        (3, 0, withhold_identity_after_clock_step, False),
+        (1, 3, None, True),
+        (3, 0, None, True),
+        pytest.param(
+            1,
+            3,
+            run_members_of_earlier_release,
+            True,
+            marks=pytest.mark.xfail(reason="sequence-2", strict=True),
+        ),
     ],
 )
 @simulate
 async def test_replaced_catalog_erases_no_tenant_of_its_successor(
-    region, replica_count, delay_seconds, inject_fault, monkeypatch
+    region, replica_count, delay_seconds, inject_fault, is_earlier_release, monkeypatch
 ):
     for name, spec_type in (("rebuild", admin.RebuildSpec), ("drain", admin.DrainSpec)):
         await region.call("operations.submit_operation", name, spec_type(servers=["db-1"]))
         await region.wait_for("operations.get_operation", name, state="succeeded")
     await asyncio.sleep(5)
-    if inject_fault is store_as_earlier_release:
+    if is_earlier_release:
         await region.call("core.catalog.transact", [SERVERS["db-1"]], remove_identities)
     catalog_snapshot = region.fleet.catalog.snapshot_disk()
     region.kill("db-1", "orchestrator")

@@ -199,6 +199,8 @@ class _Attempt:
             # Otherwise an empty directory may have adopted it, whose revisions continue nothing.
             if capacity.has_had_copies and (adopted := self._adopted_versions.get(name)):
                 server = replace(server, adoption_revision=adopted.revision)
+            first_identity = server.first_identity or self._core.fleet.identity
+            server = replace(server, first_identity=first_identity)
             transaction.put(CAPACITIES[name], capacity)
             write_server(transaction, replace(server, confirmed_boot_id=transaction.boot_id))
 
