@@ -106,6 +106,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [admin-2: `revive-copy` gave a tenant's name to a second region](admin-2-revived-name.md)
 - [admin-3: After a rebuild, a stand-in member erased a lost incarnation's directory, or a restored backup](admin-3-erased-backup.md)
 - [admin-4: With `[[hosts]]`, a plain `up` ignored new secrets](admin-4-ignored-secrets.md)
+- [admin-5: A namesake's deletion let the first deleted tenant return](admin-5-overwritten-witness-record.md)
 - [application-1: After a move, a tenant's `REVOKE` of a membership revoked nothing](application-1-lost-grantor.md)
 - [application-2: A login with `CREATEROLE` regained a revoked membership](application-2-member-with-createrole.md)
 - [application-4: `PostgresClient` failed every block with `namedtuple_row` or `scalar_row`](application-4-row-factories.md)

@@ -157,5 +157,5 @@ class Administration:
             disks=disks,
             pruned_epoch=state.pruned_epoch,
             deleted_epochs=dict(state.deleted_epochs),
-            deleting_servers=dict(state.deleting_servers),
+            remote_deletions=dict(state.remote_deletions),
         )

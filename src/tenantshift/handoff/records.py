@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tenantshift.handoff.state import Handoff, LedgerState, OpenExport
 from tenantshift.handoff.tokens import hash_token
-from tenantshift.protocol.commands import CopyEntry
+from tenantshift.protocol.commands import CopyEntry, RemoteDeletion
 from tenantshift.protocol.errors import (
     BudgetExceededError,
     CatalogMismatchError,
@@ -395,9 +395,11 @@ class TenantDeleted(DeletionStarted, frozen=True):
     def apply(self, state: LedgerState) -> None:
         if self.remote_server or state.get_role(self.copy) is CopyRole.ACTIVE:
             state.deleted_epochs[self.copy.tenant] = self.copy.epoch
-            state.deleting_servers.pop(self.copy.tenant, None)
         if self.remote_server:
-            state.deleting_servers[self.copy.tenant] = self.remote_server
+            earlier = state.remote_deletions.get(self.copy.tenant, ())
+            others = (d for d in earlier if (d.server, d.incarnation) != self.remote_server)
+            deletion = RemoteDeletion(*self.remote_server, self.copy.epoch)
+            state.remote_deletions[self.copy.tenant] = (*others, deletion)
         super().apply(state)
 
 
@@ -455,7 +457,7 @@ class FloorsPruned(BaseRecord, frozen=True):
                 del state.epoch_floors[tenant]
                 state.handoffs.pop(tenant, None)
                 state.deleted_epochs.pop(tenant, None)
-                state.deleting_servers.pop(tenant, None)
+                state.remote_deletions.pop(tenant, None)
                 state.pruned_epoch = max(state.pruned_epoch, floor)
 
 

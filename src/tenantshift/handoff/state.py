@@ -4,7 +4,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tenantshift.handoff.tokens import compute_token
-from tenantshift.protocol.commands import CopyEntry
+from tenantshift.protocol.commands import CopyEntry, RemoteDeletion
 from tenantshift.protocol.types import (
     CatalogVersion,
     CopyId,
@@ -45,7 +45,7 @@ class LedgerState(Struct):
     handoffs: dict[str, Handoff] = {}  # by tenant
     epoch_floors: dict[str, int] = {}  # by tenant, oldest first; nothing starts at or below it
     deleted_epochs: dict[str, int] = {}  # by tenant, of its deleted active copy; pruned as floors
-    deleting_servers: dict[str, tuple[str, int]] = {}  # of those that another server deleted
+    remote_deletions: dict[str, tuple[RemoteDeletion, ...]] = {}  # by tenant; pruned as floors
     pruned_revision: int = 0  # replaces the pruned floors: no earlier command starts anything
     pruned_epoch: int = 0  # the highest pruned floor
     sealed: bool = False

@@ -294,6 +294,14 @@ class DiskScan(Struct, frozen=True):
     problems: list[str]  # unexpected entries, missing files, leaked replication slots
 
 
+class RemoteDeletion(Struct, frozen=True, array_like=True):
+    """The last epoch at which one incarnation of another server deleted a tenant."""
+
+    server: str
+    incarnation: int
+    epoch: int
+
+
 class ServerInventory(Struct, frozen=True):
     """A server's committed state, confirmed to be current when the request arrived."""
 
@@ -308,7 +316,7 @@ class ServerInventory(Struct, frozen=True):
     disks: list[DiskScan]
     pruned_epoch: int = 0  # no tenant's floor was higher when it was pruned
     deleted_epochs: dict[str, int] = {}  # by tenant, the epoch at which it was deleted
-    deleting_servers: dict[str, tuple[str, int]] = {}  # as in `LedgerState`
+    remote_deletions: dict[str, tuple[RemoteDeletion, ...]] = {}  # as in `LedgerState`
 
 
 class GetInventory(ServerRequest[ServerInventory], frozen=True):

@@ -51,6 +51,24 @@ async def test_deleted_tenant_does_not_return_with_an_old_catalog_and_an_old_dis
     assert "t3" not in await region.list_routes()
 
 
+@pytest.mark.parametrize("namesake_servers", [["db-1"], ["db-2", "db-1"], ["db-1", "db-0"]])
+@simulate
+async def test_deletion_of_a_namesake_keeps_the_earlier_evidence(region, namesake_servers):
+    """admin-5."""
+    await asyncio.sleep(3)
+    snapshot = region.get_nodes("db-0")[0].snapshot_disk()
+    await region.call("tenants.delete_tenant", "t3")
+    for server in namesake_servers:
+        await region.create_tenant("t3", server=server)
+        await region.call("tenants.delete_tenant", "t3")
+    region.kill("orchestrator", "app")
+    region.restart_catalog(None)
+    replace_disk(region, "db-0", snapshot)
+    region.start("orchestrator")
+    await asyncio.sleep(30)
+    assert (await region.list_routes()).keys() & {"t1", "t3"} == {"t1"}
+
+
 @simulate
 async def test_retired_copy_of_a_deleted_tenant_does_not_block_a_drain(region):
     """The rebuild of db-1 and the loss of the catalog erase both records of the deletion."""

@@ -184,16 +184,16 @@ class Reconstruction:
         Epochs recur once a catalog has forgotten servers, so a copy elsewhere may be a namesake.
         """
         for witness in self._inventories.values():
-            for tenant, (server, incarnation) in witness.deleting_servers.items():
+            for tenant, deletions in witness.remote_deletions.items():
                 location = self._locations.get(tenant)
-                if (
-                    location
-                    and location.server == server
-                    and self._servers[server].incarnation == incarnation
-                    and location.epoch <= witness.deleted_epochs[tenant]
+                if location and any(
+                    deletion.server == location.server
+                    and deletion.incarnation == self._servers[location.server].incarnation
+                    and location.epoch <= deletion.epoch
+                    for deletion in deletions
                 ):
                     del self._locations[tenant]
-                    self._servers_to_repair.add(server)
+                    self._servers_to_repair.add(location.server)
 
     def _is_lost(self, server: str) -> bool:
         return server in self._servers and server not in self._inventories
