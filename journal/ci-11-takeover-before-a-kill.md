@@ -6,3 +6,4 @@
 so `declare-lost` correctly listed the tenant as lost.
 
 **Fix.** `test_retired_copy_is_revived_when_the_target_is_lost` stops that agent until the target is dead. Its assertions are unchanged.
+The other tests that kill a process, create a database or change a role during such a pause, and need the same agent afterwards, use `stop_standby_agent`.

@@ -9,6 +9,7 @@ from tenantshift.protocol.types import Redirect
 from tenantshift.router import postgres_pool
 from tenantshift.verification.polling import wait_until
 from tests.postgres.poolers import list_sidecars
+from tests.postgres.standby_agent import stop_standby_agent
 from tests.postgres.support import (
     connect_to_server,
     connect_to_tenant,
@@ -24,6 +25,12 @@ from tests.postgres.support import (
 @pytest.fixture(scope="module")
 def cluster(create_shared_cluster):
     return create_postgres_cluster(create_shared_cluster, app_server_count=0, orchestrator_count=1)
+
+
+@pytest.fixture
+def single_agent(cluster):
+    with stop_standby_agent(cluster):
+        yield
 
 
 @pytest.fixture
@@ -186,6 +193,7 @@ async def test_connection_for_an_old_epoch_is_refused(cluster, tenant, monkeypat
     assert set(results) == {2 if is_recreated else 3}
 
 
+@pytest.mark.usefixtures("single_agent")
 def test_name_that_is_taken_on_the_target_is_refused(cluster, tenant):
     with cluster.pause_operation_at("server.before_freeze", "move", tenant, "--to=db-1") as move:
         execute_on_server(cluster, "db-1", f'CREATE DATABASE "{tenant}"')
@@ -200,6 +208,7 @@ def test_name_that_is_taken_on_the_target_is_refused(cluster, tenant):
     assert list_copies(cluster, "db-1", tenant) == [tenant]
 
 
+@pytest.mark.usefixtures("single_agent")
 def test_name_that_is_taken_after_the_commit_point_is_restored_by_the_next_move(cluster, tenant):
     with connect_to_tenant(cluster, tenant) as connection:
         connection.execute("CREATE TABLE note AS SELECT 1 AS id")
@@ -216,6 +225,7 @@ def test_name_that_is_taken_after_the_commit_point_is_restored_by_the_next_move(
 
 
 @pytest.mark.parametrize("is_closed_late", [False, True], ids=["before", "during"])
+@pytest.mark.usefixtures("single_agent")
 def test_closed_database_stays_closed(cluster, tenant, is_closed_late):
     statement = f'ALTER DATABASE "{tenant}" ALLOW_CONNECTIONS false'
     failpoint = "server.before_freeze" if is_closed_late else "server.before_export_started"

@@ -14,6 +14,7 @@ from tenantshift.postgres.programs import find_client_program
 from tenantshift.protocol.postgres import CONFIRM_PRIMARY, PRIMARY_LEASE_SECONDS
 from tenantshift.verification.polling import wait_until
 from tests.postgres.cutover_steps import pause_move_at
+from tests.postgres.standby_agent import stop_standby_agent
 from tests.postgres.support import (
     assert_nothing_leaked,
     connect_to_instance,
@@ -188,7 +189,7 @@ def test_cutover_does_not_wait_for_a_paused_standby_outside_the_quorum(create_cl
     )
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     wait_for_standbys(cluster, server)
-    with contextlib.ExitStack() as pause:
+    with stop_standby_agent(cluster), contextlib.ExitStack() as pause:
         with pause_move_at(cluster, tenant, "postgres.after_first_round") as operation:
             pause.enter_context(list_instances(cluster, server)[-1].keep_paused())
         assert cluster.wait_for_operation(operation.id)["state"] == "succeeded"

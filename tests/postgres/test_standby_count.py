@@ -8,6 +8,7 @@ import pytest
 from tenantshift.verification.polling import wait_until
 from tests.postgres.cutover_steps import pause_move_at
 from tests.postgres.patroni import expire_leader_lock
+from tests.postgres.standby_agent import stop_standby_agent
 from tests.postgres.support import (
     assert_nothing_leaked,
     connect_to_instance,
@@ -37,6 +38,12 @@ def cluster(create_shared_cluster):
 
 
 @pytest.fixture
+def single_agent(cluster, tenant):
+    with stop_standby_agent(cluster):
+        yield
+
+
+@pytest.fixture
 def tenant(cluster):
     cluster.start()
     return cluster.create_tenants("db-0", file_count=0)[0]
@@ -59,6 +66,7 @@ def assert_move_waits(cluster, tenant, operation_id, server):
 
 @pytest.mark.parametrize("server", ["db-0", "db-1"])
 @pytest.mark.parametrize("step", [None, "postgres.after_first_round"])
+@pytest.mark.usefixtures("single_agent")
 def test_cutover_waits_for_an_absent_standby(cluster, tenant, server, step):
     standby = get_standby(cluster, server)
     if step:

@@ -8,6 +8,7 @@ import psycopg
 
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 from tenantshift.verification.polling import wait_until
+from tests.postgres.standby_agent import stop_standby_agent
 from tests.postgres.support import (
     connect_to_server,
     connect_to_tenant,
@@ -71,11 +72,11 @@ class AdoptedTenant:
 
     @contextlib.contextmanager
     def pause_move_at(self, failpoint):
-        with self.cluster.pause_operation_at(
-            failpoint, "move", self.name, f"--to={TARGET}"
-        ) as move:
-            yield
-        self.cluster.wait_for_operation(move.id)
+        arguments = ("move", self.name, f"--to={TARGET}")
+        with stop_standby_agent(self.cluster, SOURCE):
+            with self.cluster.pause_operation_at(failpoint, *arguments) as move:
+                yield
+            self.cluster.wait_for_operation(move.id)
 
     def get_move_error(self):
         return self.cluster.list_moves(tenant=self.name)[-1]["error"]

@@ -5,7 +5,6 @@ import pytest
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.access.tenants import SOURCE, TARGET, AdoptedTenant
-from tests.postgres.support import get_standby_agent
 
 OWNED_QUERY = "SELECT datname FROM pg_database WHERE datdba = '{0}'::regrole"
 
@@ -20,7 +19,6 @@ OWNED_QUERY = "SELECT datname FROM pg_database WHERE datdba = '{0}'::regrole"
 def test_owner_cannot_open_an_inactive_copy(cluster, tenant, failpoint, server, suffix):
     statement = f'ALTER DATABASE "{tenant.name}.{suffix}" ALLOW_CONNECTIONS true'
     with (
-        get_standby_agent(cluster, SOURCE).keep_paused(),
         tenant.pause_move_at(failpoint),
         pytest.raises(psycopg.errors.InsufficientPrivilege),
     ):

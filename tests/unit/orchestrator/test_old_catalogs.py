@@ -298,8 +298,9 @@ async def test_backup_does_not_restore_a_deleted_tenant_of_a_rebuilt_server(regi
     await region.create_tenant("later", server="db-1")
     region.restart_catalog(None)
     await region.wait_for_recovery()
+    await asyncio.sleep(5)  # Virtual time, in which each orchestrator starts its next session.
 
-    await region.fleet.retry_admin_call(lambda api: backup.restore_backup_page(api.core, page))
+    await region.call_with_core(backup.restore_backup_page, page)
 
     await region.wait_for_recovery()
     assert "t1" not in await region.list_routes()
