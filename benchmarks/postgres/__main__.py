@@ -10,7 +10,6 @@ import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import psutil
 from psycopg.conninfo import make_conninfo
 
 from benchmarks.common import create_parser, start_cluster
@@ -102,9 +101,7 @@ def drain_with_tenantshift(servers: PostgresServers, strategy: str, names: list[
 def measure_cpu_seconds(servers: PostgresServers) -> float:
     """Of the cluster's processes and of the finished commands, with all their children."""
     roots = servers.cluster.get_processes()
-    processes = {process for root in roots for process in root.list_process_tree()}
-    times = [p.info["cpu_times"] for p in psutil.process_iter(["cpu_times"]) if p in processes]
-    return sum(sum(item[:4]) for item in times) + sum(os.times()[2:4])
+    return sum(root.measure_cpu_seconds() for root in roots) + sum(os.times()[2:4])
 
 
 def measure_drain(servers: PostgresServers, method: str, arguments: argparse.Namespace) -> dict:

@@ -10,7 +10,6 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-import psutil
 import psycopg
 from psycopg.conninfo import make_conninfo
 
@@ -65,9 +64,7 @@ def measure_cpu_seconds(cluster: LocalCluster) -> Counter[str]:
     """Returns the CPU time of each process's tree, summed over the processes of one kind."""
     totals = Counter[str]()
     for root in cluster.get_processes():
-        tree = set(root.list_process_tree())
-        times = [p.info["cpu_times"] for p in psutil.process_iter(["cpu_times"]) if p in tree]
-        totals[root.name.rsplit("-", 1)[0]] += sum(sum(item[:4]) for item in times)
+        totals[root.name.rsplit("-", 1)[0]] += root.measure_cpu_seconds()
     return totals
 
 

@@ -63,6 +63,14 @@ class ClusterProcess:
         process = self.find_process()
         return [process, *list_descendants(process)] if process else []
 
+    def measure_cpu_seconds(self) -> float:
+        """Of the process and its descendants, including those that they have reaped."""
+        seconds = 0.0
+        for process in self.list_process_tree():
+            with contextlib.suppress(*EXIT_ERRORS):
+                seconds += sum(process.cpu_times()[:4])
+        return seconds
+
     def kill(self, signal_number: signal.Signals = signal.SIGKILL) -> None:
         """Signals only the main process, as the OOM killer does, and waits for its exit.
 
