@@ -17,11 +17,13 @@ to resolve the transaction. A block now records that the earlier sessions were t
 
 **Incomplete at first.** If the transaction has also changed a role's settings in that database, both catalogs are locked. The agent
 now puts a `reject` rule for that database first in `pg_hba.conf`, and removes it when it admits clients. The rule is found in the
-file itself, because that can outlast the disk with the closure's table.
+file itself, because that can outlast the disk with the closure's table. It first omitted the Unix socket, where a local client could still write.
+The same edit now adds a `local` rule.
 
 **Cost.** One more query for each closure, and one for each locked database. Each takeover and unfreeze reads `pg_hba.conf`.
+To resolve such a transaction during a closure, the operator must add a rule above the agent's.
 
-**Remainder.** The rule needs a writable file. It omits the Unix socket, through which the operator resolves the transaction.
-The agent then only terminates that database's sessions at each check.
+**Remainder.** The rules need a writable file. Without one, the agent only terminates that database's sessions at each check. What is left
+to change is server-wide, and would also exclude the agents, the failover manager and the operator.
 
-**Test.** tests/postgres/test_database_closure.py.
+**Test.** tests/postgres/test_database_closure.py, with an expected failure for a read-only file.

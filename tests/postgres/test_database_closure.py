@@ -21,6 +21,7 @@ from tests.postgres.test_direct_clients import (
     restore_disk,
     wait_for_quarantine,
 )
+from tests.postgres.test_external_standbys import make_rules_read_only
 from tests.postgres.test_unknown_handoffs import (
     prepare_grant,
     read_connection_string,
@@ -157,6 +158,44 @@ async def test_database_whose_settings_are_locked_too_is_closed(instance, subjec
         assert not await session.fetch_rows("TABLE pg_db_role_setting")
         await admit_clients(session)
         assert is_open(instance, "locked")
+
+
+def lock_grants_and_settings(instance):
+    subjects = "DATABASE locked", "ROLE postgres IN DATABASE locked"
+    changes = "; ".join(f"ALTER {subject} SET work_mem = 8192" for subject in subjects)
+    execute_statement(instance, f"{GRANT}; {changes}; {PREPARE}")
+
+
+async def test_database_whose_settings_are_locked_is_closed_on_the_unix_socket(instance):
+    def is_socket_open(database):
+        parameters = {"host": str(instance.data_directory), "port": instance.port}
+        return read_note(lambda: psycopg.connect(dbname=database, user="postgres", **parameters))
+
+    instance.crash()
+    instance.start("-o", f"-k {instance.data_directory}")
+    lock_grants_and_settings(instance)
+    rules = (path := instance.pgdata / "pg_hba.conf").read_bytes()
+    assert is_socket_open("locked")
+    async with open_session(instance) as session:
+        await STALE_PRIMARY.close_databases(session, timeline=1)
+
+        assert not is_socket_open("locked")
+        await STALE_PRIMARY.open_databases(session)
+        await admit_clients(session)
+    assert is_socket_open("locked")
+    assert path.read_bytes() == rules
+
+
+@pytest.mark.xfail(reason="runbook-5", strict=True, raises=AssertionError)
+async def test_database_whose_settings_are_locked_is_closed_with_read_only_rules(instance):
+    make_rules_read_only(instance)
+    instance.crash()
+    instance.start()
+    lock_grants_and_settings(instance)
+    async with open_session(instance) as session:
+        await STALE_PRIMARY.close_databases(session, timeline=1)
+
+    assert not is_open(instance, "locked")
 
 
 @pytest.mark.parametrize("name", ["all", "@file", 'it\'s \\1 & #2, "josé"'])

@@ -20,16 +20,19 @@ SELECT (regexp_matches(encode(pg_read_binary_file(current_setting('hba_file')), 
 _ERROR_QUERY = "SELECT min(error) FROM pg_hba_file_rules"
 
 
-async def set_hba_rule(session: SqlSession, rule: str, is_present: bool) -> None:
+async def set_hba_rule(
+    session: SqlSession, rule: str, is_present: bool, local_rule: str | None = None
+) -> None:
     """Put `rule` first, or remove it. It must end with a unique comment of letters, digits and `-`.
 
+    `local_rule` has the same comment, and is added and removed in the same edit.
     Raise `SqlError` if the instance cannot change the file.
     """
     ((path, has_rule, load_time),) = await session.fetch_rows(_FILE_QUERY, rule)
     if has_rule == is_present:
         return
-    insertion, comment = "1i " + rule.replace("\\", "\\\\"), rule.rpartition("#")[2]
-    scripts = [insertion] * is_present + [f"/ all all reject #{comment}$/d"]
+    insertions = ["1i " + line.replace("\\", "\\\\") for line in (rule, local_rule) if line]
+    scripts = insertions * is_present + [f"/ all reject #{rule.rpartition('#')[2]}$/d"]
     options = " ".join(f"-e {shlex.quote(script)}" for script in scripts)
     # The lock orders the edits of different rules. A host without `flock` does without it.
     program = (
@@ -49,16 +52,17 @@ async def check_hba_loaded(session: SqlSession) -> None:
         raise SqlError(f"PostgreSQL does not load {path}: {error}")
 
 
-def _format_database_rule(database: str) -> str:
-    comment = _DATABASE_COMMENT + database.encode().hex()
-    return f"host {quote_identifier(database)} all all reject # {comment}"
+async def _set_database_rules(session: SqlSession, database: str, is_present: bool) -> None:
+    name, comment = quote_identifier(database), _DATABASE_COMMENT + database.encode().hex()
+    rule, local_rule = f"host {name} all all reject", f"local {name} all reject"
+    await set_hba_rule(session, f"{rule} # {comment}", is_present, f"{local_rule} # {comment}")
 
 
 async def reject_database(session: SqlSession, database: str) -> None:
-    """Refuse TCP connections to `database`, or raise `SqlError`."""
+    """Refuse all connections to `database`, or raise `SqlError`."""
     if database.startswith("/") or not database.isprintable():  # "/" starts a regular expression.
         raise SqlError(f"pg_hba.conf cannot name {database=}")
-    await set_hba_rule(session, _format_database_rule(database), is_present=True)
+    await _set_database_rules(session, database, is_present=True)
     await check_hba_loaded(session)
 
 
@@ -68,9 +72,9 @@ async def list_rejected_databases(session: SqlSession) -> list[str]:
         rows = await session.fetch_rows(_DATABASES_QUERY)
     except SqlError:
         return []
-    return [bytes.fromhex(name).decode(errors="replace") for (name,) in rows]
+    return [bytes.fromhex(name).decode(errors="replace") for (name,) in dict.fromkeys(rows)]
 
 
 async def remove_rejection(session: SqlSession, database: str) -> None:
     if database in await list_rejected_databases(session):
-        await set_hba_rule(session, _format_database_rule(database), is_present=False)
+        await _set_database_rules(session, database, is_present=False)
