@@ -9,4 +9,4 @@ report is still possible while no orchestrator that has received the latest one 
 
 **Cost.** One request for each other orchestrator and refresh, and at most one a second to an unreachable one, after a short backoff.
 
-**Test.** tests/unit/orchestrator/test_app_server_health.py.
+**Test.** tests/unit/orchestrator/test_app_server_health.py, with an expected failure for the remainder.

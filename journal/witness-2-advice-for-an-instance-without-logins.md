@@ -7,4 +7,7 @@ The refusal advised omitting `--api-url`, which was already omitted.
 
 **Fix.** The message states the condition. The refusal stays, because such an instance may accept writes later.
 
-**Test.** None covers the new text.
+**No fix keeps a single writer.** An instance that rejects every login answers the command exactly as one that rejects only the agents' role or
+address, and still serves its tenants. Accepting that answer was the bug [retest-2](ledger-3-running-postgres-declared-lost.md).
+
+**Test.** `test_server_that_accepts_no_login_can_be_declared_lost` in tests/postgres/test_recovery.py, an expected failure.

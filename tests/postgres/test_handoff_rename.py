@@ -1,5 +1,8 @@
 """The source's database is renamed in one transaction, and handed off in the next."""
 
+import contextlib
+import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -77,6 +80,50 @@ def test_setting_that_waits_for_the_rename_rolls_the_move_back(cluster, subject)
     assert_source_serves(cluster, tenant)
     with connect_to_server(cluster, "db-0", tenant) as connection:
         assert fetch_value(connection, "SHOW TimeZone") == "Asia/Tokyo"
+
+
+@contextlib.contextmanager
+def break_at_function(pid, function):
+    """Yields a function that returns once process `pid` is suspended at the start of `function`."""
+
+    def wait_for_output(text):
+        if not any(text in line for line in debugger.stdout):
+            raise EOFError(f"gdb has exited without {text=}")
+
+    argv = ["gdb", "--quiet", "--nx", f"--pid={pid}", "-ex", "handle all nostop pass"]
+    argv += ["-ex", f"break {function}", "-ex", "continue"]
+    with subprocess.Popen(
+        argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as debugger:
+        try:
+            wait_for_output("Breakpoint 1 at")
+            yield lambda: wait_for_output("Breakpoint 1,")
+        finally:
+            debugger.communicate("detach\n")
+
+
+@pytest.mark.extended
+@pytest.mark.skipif(not shutil.which("gdb"), reason="needs gdb")
+@pytest.mark.xfail(reason="pgfault-14", raises=AssertionError)
+def test_setting_whose_backend_stalls_before_its_lock_is_not_lost(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    statement = f"ALTER DATABASE \"{tenant}\" SET TimeZone = 'Asia/Tokyo'"
+    with connect_to_server(cluster, "db-0") as operator, ThreadPoolExecutor(1) as executor:
+        pid = operator.info.backend_pid
+        with contextlib.ExitStack() as stall:
+            wait_for_breakpoint = stall.enter_context(
+                break_at_function(pid, "shdepLockAndCheckObject")
+            )
+            change = executor.submit(operator.execute, statement)
+            wait_for_breakpoint()
+            with cluster.pause_operation_at(
+                "server.after_handoff_committed", "move", tenant, "--to=db-1"
+            ) as move:
+                stall.close()
+                change.exception()  # The old copy still exists.
+    move.assert_ends_in("succeeded")
+    with connect_to_server(cluster, "db-1", tenant) as connection:
+        assert change.exception() or fetch_value(connection, "SHOW TimeZone") == "Asia/Tokyo"
 
 
 def test_next_agent_reverts_a_rename_without_a_handoff(cluster):

@@ -115,6 +115,23 @@ def test_running_server_without_agents_cannot_be_declared_lost(cluster, conditio
     wait_until(lambda: cluster.run_command(*declaration).returncode == 0, "db-0 is declared lost")
 
 
+@pytest.mark.xfail(reason="witness-2", strict=True, raises=AssertionError)
+def test_server_that_accepts_no_login_can_be_declared_lost(cluster):
+    for index in range(2):
+        cluster.get_process(f"db-0-{index}").kill()
+    rules = cluster.get_process("db-0-postgres-0").data_directory / "pg_hba.conf"
+    with connect_to_server(cluster, "db-0") as connection:
+        rules.write_text("host all all all reject\n")
+        load_time = fetch_value(connection, "SELECT pg_conf_load_time(), pg_reload_conf()")
+        query = "SELECT pg_conf_load_time() > %s"
+        wait_until(lambda: fetch_value(connection, query, load_time), "the rule is loaded")
+    wait_until(lambda: not cluster.get_servers()["db-0"]["healthy"], "db-0 is unhealthy")
+
+    result = cluster.run_command("server", "declare-lost", "db-0", "--yes")
+
+    assert result.returncode == 0, result.stderr
+
+
 @pytest.mark.parametrize("remedy", ["stop", "erase"])
 def test_api_cannot_declare_a_running_server_without_agents_lost(cluster, remedy):
     cluster.create_tenants("db-0", file_count=0)

@@ -5,7 +5,6 @@ import contextlib
 import pytest
 
 from tenantshift.postgres.instance.data_files import DataFiles
-from tenantshift.postgres.stale_primary import STANDBY_TIMEOUT_SECONDS
 from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import add_external_server, run_external_server
 from tests.postgres.patroni import expire_leader_lock
@@ -122,5 +121,5 @@ def test_standby_that_needs_wal_keeps_a_commit_that_its_primary_lacks(create_clu
         standby.start("--no-wait")
 
         with contextlib.suppress(TimeoutError):
-            wait_until(is_overwritten, "the standby has streamed", 4 * STANDBY_TIMEOUT_SECONDS)
+            wait_until(is_overwritten, "the standby has streamed")
         assert not is_overwritten()

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from tests.unit.orchestrator.region import simulate
 
 
@@ -27,3 +29,16 @@ async def test_app_server_stays_healthy_after_its_new_orchestrator_restarts(regi
     region.kill("app-1")
     await asyncio.sleep(320)
     assert await list_unhealthy_names(region) == ["app-1"]
+
+
+@pytest.mark.xfail(reason="partition-5", strict=True, raises=AssertionError)
+@simulate
+async def test_app_server_stays_healthy_after_its_only_reachable_orchestrator_restarts(region):
+    unreachable, restarted = (node.name for node in region.fleet.orchestrators)
+    await asyncio.sleep(5)
+    region.fleet.network.blocked_links.add(("app-1", unreachable))
+    await asyncio.sleep(330)
+    region.kill(restarted)
+    region.start(restarted)
+    await asyncio.sleep(20)
+    assert await list_unhealthy_names(region) == []
