@@ -11,7 +11,7 @@ the client had success and the new primary had no row, for `COMMIT` and for auto
 | Accept clients in the supervisor and look at the first packet | Not built. PgBouncer cannot be handed a socket, so this is a relay too; and libpq 17 encrypts its cancel requests. |
 | `[peers]` | Not built. PgBouncer forwards only keys that it did not issue, and 1.18 lacks it. No setting drops cancel requests. |
 | `sockmap` | Not built. Needs `CAP_BPF`. |
-| A preloaded library that blocks `SIGINT` during a commit | Not built. The only complete fix, but it needs a compiled file and a restart on every adopted server. |
+| A preloaded library that blocks `SIGINT` during a commit | Not built. It needs a compiled file and a restart on every adopted server. |
 | `pg_terminate_backend` instead of the cancellation | Safe, but every cancelled query would lose its session. |
 | Cancel only if the backend has no transaction ID | It can write and start its commit between the check and the signal. |
 | **Trap the request with seccomp, and hold that one connection until a quorum confirms** | Built. |
@@ -68,9 +68,23 @@ request, and misses the other PgBouncers.
 ## What remains
 
 A commit that starts between that check and the signal is visible before its quorum, although its own client waits.
-Losing it takes a primary that fails within the same milliseconds. Only the library closes that.
+Losing it takes a primary that fails within the same milliseconds. Only code inside the backend closes that.
 
 `pg_cancel_backend` and `statement_timeout` signal the backend inside the server. The timeout looked
 negligible, because PostgreSQL disables it before the commit. But one that has just fired stays pending: of
 3,564 successful autocommit inserts that each took about their 1 ms timeout, 309 skipped the wait. Only the
-warning shows that, so it needs the relay or the library.
+warning shows that, so it needs the relay or code inside the backend.
+
+That code can be Python. In `experiments/commit_callback.py`, PL/Python registers a transaction callback through `ctypes`, which blocks
+`SIGINT` from the start of a commit to its end. On PostgreSQL 15:
+
+| | Stock | With the callback |
+|---|---|---|
+| Visible without a standby after a cancel request or `pg_cancel_backend` | Yes | No |
+| Successful inserts near a 1 ms `statement_timeout` that skipped the wait | 167 of 1,728 | 0 of 1,707 |
+| Visible after `pg_terminate_backend` | Yes | Yes |
+| Fastest of 20 logins, and the backend's private memory | 6 ms, 1.1 MiB | 29 ms, 8.8 MiB |
+
+It was not adopted, because each session must call that function. Before version 17, PostgreSQL runs no SQL at a direct client's login. From 17 it would take a
+login event trigger and an untrusted language in every tenant's database, and PL/Python on every server. A target without it would fail each login, and the callback
+depends on the server's internal symbols. `COMMIT PREPARED` waits before any callback. A seccomp filter on the server's `kill` was not built: it cannot recall a signal that is already pending.
