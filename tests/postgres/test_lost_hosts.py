@@ -77,7 +77,6 @@ async def test_library_block_on_a_paused_primary_fails_after_the_promotion(creat
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(reason="partition-3", raises=TimeoutError)
 def test_primary_whose_disk_hangs_is_replaced(create_cluster):
     def has_new_primary():
         return any(is_primary_instance(cluster, item) for item in standbys)

@@ -113,7 +113,7 @@ class CommandSession:
         problems = (problem for disk in disks if disk for problem in disk.list_problems())
         return [f"{problem.message}. Next: add disk space" for problem in problems]
 
-    def list_tablespace_problems(self) -> list[str]:
+    def list_instance_problems(self) -> list[str]:
         """Ask the local PostgreSQL supervisors. An agent sees only that their instance is down."""
         if self.api_url or not self.state.cluster_file.exists():
             return []
@@ -133,6 +133,8 @@ class CommandSession:
             except TenantshiftError as error:
                 if "the tablespace" in str(error):
                     problems.append(f"{name} does not start: {error}")
+                elif "the disk of" in str(error):
+                    problems.append(f"{name} is stalled: {error}. Next: repair that disk")
         return problems
 
     def confirm_action(self, question: str, *, assume_yes: bool) -> None:

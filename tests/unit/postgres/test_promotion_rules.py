@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tenantshift.postgres.instance.promotion import (
     PromotionVerdict,
     can_give_up_data,
+    can_replace_leader,
     has_all_commits,
     is_superseded,
     judge_promotion,
@@ -107,3 +108,36 @@ def test_intact_data_is_given_up_only_once_two_instances_have_its_commits():
     assert can_give_up_data("a", primary, {})
     assert can_give_up_data("a", primary, {"c": diverged})
     assert not can_give_up_data("c", primary, {"a": diverged})
+
+
+LEADER_WAL = create_status(COMMIT_LSN, is_primary=True).wal
+SUCCESSOR = replace(create_status(COMMIT_LSN), has_responsive_disk=True)
+
+
+@pytest.mark.parametrize(("count", "required_count"), [(2, 2), (3, 2), (4, 3), (5, 3)])
+def test_hung_leader_is_replaced_only_by_a_majority(count, required_count):
+    for peer_count in range(count):
+        is_allowed = can_replace_leader(None, [SUCCESSOR] * peer_count, count, False)
+        assert is_allowed == (peer_count >= required_count)
+
+
+@pytest.mark.parametrize(
+    "peer",
+    [
+        replace(SUCCESSOR, has_responsive_disk=False),
+        replace(SUCCESSOR, wal=None),
+        replace(SUCCESSOR, wal=replace(SUCCESSOR.wal, is_verified=False)),
+        replace(SUCCESSOR, wal=LEADER_WAL),
+    ],
+    ids=["slow_disk", "stopped", "restarted", "primary"],
+)
+def test_unusable_peer_does_not_replace_a_hung_leader(peer):
+    assert not can_replace_leader(LEADER_WAL, [SUCCESSOR, peer], 3, False)
+    assert not can_replace_leader(LEADER_WAL, [peer], 2, True)
+
+
+def test_asynchronous_standby_replaces_a_hung_leader_only_with_all_of_its_wal():
+    assert can_replace_leader(LEADER_WAL, [SUCCESSOR], 2, True)
+    assert not can_replace_leader(None, [SUCCESSOR], 2, True)
+    ahead = replace(LEADER_WAL, flush_lsn=COMMIT_LSN + 1)
+    assert not can_replace_leader(ahead, [SUCCESSOR], 2, True)

@@ -46,7 +46,7 @@ def show_status(session: CommandSession, watch: WatchOption = False) -> None:
         problems = [problem for region in regions for problem in region.problems]
         problems[:0] = [*filter(None, [stopped.result()]), *session.list_full_catalog_disks()]
         if problems:
-            problems[:0] = session.list_tablespace_problems()
+            problems[:0] = session.list_instance_problems()
         document = {
             "healthy": not problems,
             "problems": problems,

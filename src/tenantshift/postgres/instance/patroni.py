@@ -63,6 +63,7 @@ class Patroni:
         self._patroni = patroni
         self._context = context
         self._directory = directory
+        self.system_identifier = system_identifier
         self._namespace = f"/tenantshift/{system_identifier}/"
         self._tls = create_client_context(Path(patroni.tls_directory))
 
@@ -133,6 +134,28 @@ class Patroni:
         except UnavailableError:
             return False
         return True
+
+    async def can_release_leader_lock(self) -> bool:
+        """Return whether etcd says that this instance has the lock, and Patroni is not paused."""
+        for address in self._patroni.etcd_addresses:
+            with contextlib.suppress(UnavailableError):
+                configuration = await self._read_value(address, self._encode_key("config")) or {}
+                read = {"request_range": {"key": self._encode_key("leader")}}
+                transaction = self._build_leader_transaction(read)
+                reply = await self._send_request(address, "/v3/kv/txn", transaction)
+                return bool(json.loads(reply).get("succeeded")) and not configuration.get("pause")
+        return False
+
+    async def release_leader_lock(self) -> None:
+        """Patroni and PostgreSQL must not run. If no etcd member answers, the lock expires."""
+        for address in self._patroni.etcd_addresses:
+            with contextlib.suppress(UnavailableError):
+                await self._delete_leader_key(address)
+                return
+
+    async def _delete_leader_key(self, address: str) -> None:
+        deletion = {"request_delete_range": {"key": self._encode_key("leader")}}
+        await self._send_request(address, "/v3/kv/txn", self._build_leader_transaction(deletion))
 
     def _encode_key(self, name: str) -> str:
         return _encode_base64(f"{self._namespace}{self._patroni.scope}/{name}")
@@ -213,8 +236,6 @@ class Patroni:
         Also release a leader lock from before the restart, which Patroni does up to 4 s later.
         """
         key, logged_errors = self._encode_key("config"), set()
-        deletion = {"request_delete_range": {"key": self._encode_key("leader")}}
-        release = self._build_leader_transaction(deletion)
         shared = {name: parameters[name] for name in PATRONI_DYNAMIC_PARAMETERS & parameters.keys()}
         while True:
             for address in self._patroni.etcd_addresses:
@@ -224,7 +245,7 @@ class Patroni:
                     value.setdefault("postgresql", {}).setdefault("parameters", {}).update(shared)
                     request = {"key": key, "value": _encode_base64(json.dumps(value))}
                     await self._send_request(address, "/v3/kv/put", request)
-                    await self._send_request(address, "/v3/kv/txn", release)
+                    await self._delete_leader_key(address)
                     return address
                 except UnavailableError as error:
                     if str(error) not in logged_errors:

@@ -134,5 +134,23 @@ def is_superseded(own: InstanceStatus, peers: Collection[InstanceStatus], count:
     return count - later_count <= count_synchronous_standbys(count)
 
 
+def can_replace_leader(
+    own: WalState | None, peers: Collection[InstanceStatus], count: int, is_asynchronous: bool
+) -> bool:
+    """Return whether `peers` could approve a promotion and commit, with no loss and no slow disk.
+
+    An asynchronous standby must have all WAL of the leader, whose state is `own`.
+    """
+    positions = [
+        peer.wal.position
+        for peer in peers
+        if peer.has_responsive_disk and peer.wal and peer.wal.is_verified
+        if not peer.wal.is_primary
+    ]
+    if is_asynchronous:
+        return own is not None and any(position >= own.position for position in positions)
+    return len(positions) > count_synchronous_standbys(count)
+
+
 def _has_read_local_wal(wal: WalState) -> bool:
     return wal.is_primary or wal.is_streaming or wal.is_waiting_for_wal

@@ -112,6 +112,7 @@ class InstanceStatus(Struct, frozen=True):
     awaits_follower: bool = False  # It has diverged, and is replaced once the primary has one.
     has_unlogged_data: bool = False  # Only its promotion would keep that.
     tablespace_identities: frozenset[str] = frozenset()
+    has_responsive_disk: bool = False  # No recent write to it was slow.
 
     @property
     def is_empty(self) -> bool:

@@ -17,6 +17,7 @@ from tenantshift.postgres.instance.control_file import has_invalid_checksum
 from tenantshift.postgres.instance.crash_recovery import run_crash_recovery
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.data_guard import DataGuard, erase_tablespaces, find_copy_source
+from tenantshift.postgres.instance.disk_watchdog import DiskProbe, DiskWatchdog
 from tenantshift.postgres.instance.erasure import DataEraser
 from tenantshift.postgres.instance.parameters import build_parameters, format_flags
 from tenantshift.postgres.instance.patroni import Patroni
@@ -86,11 +87,19 @@ class Supervisor:
         )
         self._admission = AdmissionFile(directory.path, self._wal_reader)
         self._watchdog = PostmasterWatchdog(self._pgdata)
+        self._disk_probe = DiskProbe(directory.path)
+        self._disk_watchdog = DiskWatchdog(
+            settings, self._disk_probe, self._wal_reader, self._probe_peers, self._restart_instance
+        )
         self._problem: str | None = "PostgreSQL has not started"
         self._task: asyncio.Task[None] | None = None
 
     def check_health(self) -> None:
-        if problem := self._watchdog.get_problem() or self._problem:
+        if (
+            problem := self._disk_probe.get_problem()
+            or self._watchdog.get_problem()
+            or self._problem
+        ):
             raise UnavailableError(problem)
 
     async def report_status(self, request: ProbeInstance) -> InstanceStatus:
@@ -118,6 +127,7 @@ class Supervisor:
             awaits_follower=self._guard is not None and self._guard.awaits_follower,
             has_unlogged_data=self._files.unlogged.are_current(wal),
             tablespace_identities=self._identify_tablespaces(),
+            has_responsive_disk=self._disk_probe.is_responsive,
         )
         if wal is None:
             problem = self._guard.tablespace_problem if self._guard else None
@@ -194,11 +204,12 @@ class Supervisor:
         for path in self._directory.path.glob("diverged-*"):
             self._move_to_removed_directory(path)
         self._eraser.resume_erasures()
-        watchdog_task = asyncio.create_task(self._watchdog.run())
+        monitors = self._watchdog.run(), self._disk_probe.run(), self._disk_watchdog.run()
+        tasks = [asyncio.create_task(monitor) for monitor in monitors]
         try:
             await self._run_with_restarts()
         finally:
-            await cancel_tasks(watchdog_task)
+            await cancel_tasks(*tasks)
 
     async def _run_with_restarts(self) -> None:
         while True:
@@ -241,6 +252,7 @@ class Supervisor:
         return int((self._pgdata / "PG_VERSION").read_text())
 
     async def _run_instance(self) -> None:
+        await self._disk_watchdog.wait_for_disk()
         get_time = asyncio.get_running_loop().time
         rejoin_time = get_time() + REJOIN_DELAY_SECONDS
         await erase_tablespaces(self._files, self._probe_peers)
@@ -282,6 +294,7 @@ class Supervisor:
             self._directory,
             system_identifier,
         )
+        self._disk_watchdog.patroni = patroni
         self._guard = DataGuard(
             self._settings, self._files, self._wal_reader, self._probe_peers, programs, stamps
         )
