@@ -57,6 +57,7 @@ class RollbackChecker(Checker):
         super().__init__(loop)
         self.server = None  # whose disk is rolled back
         self.snapshot_time = self.rollback_time = math.inf
+        self.is_disk_replaced = False
         self.inserted_rows = []
         self.published_epochs = {}  # by tenant, at `rollback_time`
         self.confirmations = []  # (server, copy, time)
@@ -334,9 +335,23 @@ async def _act_as_operator(fleet):
                 if view.state == "quarantined":
                     fleet.checker.quarantined_servers.add(view.name)
                     await fleet.call_admin(partial(accept_rollback, name=view.name))
+                elif "move the directory aside" in (view.state_reason or ""):
+                    _move_directory_aside(fleet, view)
             region = await fleet.call_admin(lambda api: api.region_admin.get_region())
             for problem in sorted(region.problems, key=lambda p: p.kind != "missing_copy"):
                 await scenario.ignore_product_errors(_resolve_problem(fleet, problem))
+
+
+def _move_directory_aside(fleet, view):
+    """A sole member keeps a disk from before its server's rebuild, and asks for this."""
+    checker, (node,) = fleet.checker, list_members(fleet, view.name)
+    is_outdated = view.name == checker.server and view.incarnation > 1
+    checker.require(is_outdated, f"an intact disk is refused: {view.state_reason}")
+    if not checker.is_disk_replaced:  # The report outlasts the disk until the next heartbeat.
+        checker.is_disk_replaced = True
+        node.cut_power()
+        node.replace_disk(None)
+        node.start()
 
 
 def accept_rollback(api, name):
