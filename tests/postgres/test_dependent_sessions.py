@@ -17,6 +17,7 @@ from tests.postgres.test_pooled_clients import (
     count_notes,
     create_session_tenant,
     fail_first_cutover,
+    send_batches,
 )
 
 WORKER_COUNT = 8
@@ -134,10 +135,7 @@ def assert_pipelined_batch_ends(cluster, tenant, target):
     cluster.run_json("tenant", "pool-mode", tenant, "session")
     with contextlib.closing(connect_to_tenant(cluster, tenant)) as client:
         with cluster.pause_operation_at("server.before_freeze", "move", tenant, f"--to={target}"):
-            client.pgconn.enter_pipeline_mode()
-            for seconds in (b"0.1", b"2"):
-                client.pgconn.send_query_params(b"SELECT pg_sleep($1)", [seconds])
-                client.pgconn.pipeline_sync()
+            send_batches(client, "SELECT pg_sleep(0.1)", "SELECT pg_sleep(2)")
         result = [client.pgconn.get_result() for _ in range(4)][-1]
         assert result.command_status == b"SELECT 1", result.error_message
 

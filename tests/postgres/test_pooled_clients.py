@@ -355,6 +355,14 @@ def test_sessions_end_between_transactions_at_each_cutover(cluster, is_preparing
         assert next(first.notifies(timeout=60)).channel == "jobs"
 
 
+def send_batches(client, *queries):
+    """Pipeline each query with its own Sync, and read no result."""
+    client.pgconn.enter_pipeline_mode()
+    for query in queries:
+        client.pgconn.send_query_params(query.encode(), None)
+        client.pgconn.pipeline_sync()
+
+
 def test_session_keeps_its_pipelined_transaction_while_a_cutover_waits(cluster):
     """PgBouncer takes the reply to the first batch for the end of the second."""
     tenant, agent_log = create_session_tenant(cluster), cluster.get_primary("db-0").log_file
@@ -367,10 +375,7 @@ def test_session_keeps_its_pipelined_transaction_while_a_cutover_waits(cluster):
             "server.before_freeze", "move", tenant, "--to=db-1"
         ) as move:
             blocker.execute(f"BEGIN; {statement}")
-            client.pgconn.enter_pipeline_mode()
-            for query in ("SELECT pg_sleep(0.1)", statement):
-                client.pgconn.send_query_params(query.encode(), None)
-                client.pgconn.pipeline_sync()
+            send_batches(client, "SELECT pg_sleep(0.1)", statement)
             retry_count = agent_log.read_text().count("export_retrying")
         wait_until(
             lambda: agent_log.read_text().count("export_retrying") > retry_count, "it unfreezes"
@@ -481,10 +486,7 @@ def test_session_keeps_its_pipelined_wait_for_an_advisory_lock(cluster):
         with cluster.pause_operation_at(
             "server.before_freeze", "move", tenant, "--to=db-1"
         ) as move:
-            client.pgconn.enter_pipeline_mode()
-            for query in (b"SELECT pg_sleep(0.1)", b"SELECT pg_advisory_lock(1)"):
-                client.pgconn.send_query_params(query, None)
-                client.pgconn.pipeline_sync()
+            send_batches(client, "SELECT pg_sleep(0.1)", "SELECT pg_advisory_lock(1)")
             waiters = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
             wait_until(lambda: lock_holder.execute(waiters).rowcount, "the second batch waits")
         move.assert_ends_in("succeeded")
