@@ -35,8 +35,9 @@ from tests.postgres.support import (
 COMMIT = "SELECT pg_logical_emit_message(true, '', '')"
 LARGE_COMMIT = "SELECT pg_logical_emit_message(true, '', repeat('x', 2000000))"
 DIVERGENCE_MESSAGE = "forked off current database system timeline"
+# Each COMMIT releases the snapshot, which would conflict with the replay of a pruned page.
 WAIT_FOR_PROMOTION = """
-DO $$BEGIN WHILE pg_is_in_recovery() LOOP PERFORM pg_sleep(0.001); END LOOP; END$$
+DO $$BEGIN WHILE pg_is_in_recovery() LOOP PERFORM pg_sleep(0.001); COMMIT; END LOOP; END$$
 """
 
 
