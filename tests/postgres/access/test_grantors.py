@@ -97,3 +97,18 @@ def test_revoked_administrator_with_createrole_blocks_the_return(tenant):
     tenant.move()
     tenant.execute(TARGET, "REVOKE {0}_readers FROM {0}_manager")
     tenant.assert_move_is_refused("REVOKE {0}_readers FROM {0}_manager", SOURCE)
+
+
+def test_owner_with_createrole_keeps_its_membership_options(tenant):
+    """application-3."""
+    query = "SELECT rolpassword FROM pg_authid WHERE rolname = '{0}'"
+    ((verifier,),) = tenant.execute(SOURCE, "ALTER ROLE {0} CREATEROLE", query)
+    tenant.execute(TARGET, f"CREATE ROLE {{0}} LOGIN CREATEROLE PASSWORD '{verifier}'")
+    tenant.execute(SOURCE, "SET ROLE {0}; CREATE ROLE {0}_readers")
+    tenant.execute(SOURCE, "GRANT CREATE ON DATABASE {0} TO {0}_readers")
+    tenant.move()
+    for server, target, value in ((TARGET, SOURCE, True), (SOURCE, TARGET, False)):
+        grant = f"SET ROLE {{0}}; GRANT {{0}}_readers TO {{0}} WITH INHERIT {value}, SET {value}"
+        expected = tenant.execute(server, grant, GRANTS_QUERY)
+        tenant.move(target)
+        assert tenant.execute(target, GRANTS_QUERY) == expected

@@ -40,6 +40,15 @@ def _select_options(
     return options
 
 
+def _list_comparable_groups(
+    role: DatabaseRole, actual: DatabaseRole, major_version: int
+) -> set[str]:
+    """A move accepts other options only from a role with CREATEROLE, so these must be corrected."""
+    if major_version >= 16 and "CREATEROLE" in actual.attributes:
+        return dict(role.memberships).keys() & dict(actual.memberships).keys()
+    return {group for group, _ in set(role.memberships) & set(actual.memberships)}
+
+
 def _build_statements(
     member: DatabaseRole, group: str, expected: dict[str, set[str]], major_version: int
 ) -> list[str]:
@@ -68,11 +77,13 @@ async def restore_grantors(
     administrators = await server.fetch_rows(_ADMINISTRATORS_QUERY, list(groups))
     changes = {}
     for role, actual in ((r, existing[r.name]) for r in required if r.name in existing):
-        for group, _ in sorted(set(role.memberships) & set(actual.memberships)):
+        for group in sorted(groups & _list_comparable_groups(role, actual, server.major_version)):
             grantors = {name for other, name in administrators if other == group}
-            expected = _select_options(role, group, grantors)
-            is_equal = expected.keys() == _select_options(actual, group, grantors).keys()
-            if group in groups and expected and not is_equal:
+            if not (expected := _select_options(role, group, grantors)):
+                continue  # An earlier agent sends no grants.
+            if role.name in grantors and not any("ADMIN" in item for item in expected.values()):
+                expected.setdefault("", set()).add("ADMIN")  # Version 15 omits a creator's.
+            if expected != _select_options(actual, group, grantors):
                 statements = _build_statements(actual, group, expected, server.major_version)
                 changes[group, role.name] = statements
     if not changes:

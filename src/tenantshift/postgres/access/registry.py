@@ -100,9 +100,9 @@ class RoleRegistry:
     async def _alter_roles(self, *statements: str) -> None:
         await self._server.execute(role_sql.SET_LOCK_TIMEOUT, *statements)
 
-    async def provide_roles(self, roles: list[DatabaseRole]) -> None:
+    async def provide_roles(self, required: DatabaseRoles) -> None:
         async with self._lock:
-            await role_sql.provide_roles(self._server, roles)
+            await role_sql.provide_roles(self._server, required.roles, required.foreign_groups)
 
     async def provide_owner(self, copy: CopyId, name: str) -> None:
         """Define the role `name` if it is missing, has left, or was only referenced here."""
@@ -205,7 +205,9 @@ class RoleRegistry:
             await self._alter_roles(*revocations)
         public_roles = {r.name: r for r in required.roles if r.kind is RoleKind.PUBLIC}
         await self._replace_disabled_roles(roles | public_roles)
-        created_names = await role_sql.provide_roles(self._server, required.roles)
+        created_names = await role_sql.provide_roles(
+            self._server, required.roles, required.foreign_groups
+        )
         await restore_grantors(self._server, required.roles, created_names)
         await self._replace_passwords(copy, roles)
         await self._server.execute(departures.build_confirmation_statement(roles))
@@ -251,7 +253,7 @@ class RoleRegistry:
         await refuse_merged_groups(self._server, required)
         await role_sql.refuse_other_public_grants(self._server, required)
         await role_history.refuse_revoked_logins(self._server, required)
-        await role_sql.plan_role_changes(self._server, required.roles)
+        await role_sql.plan_role_changes(self._server, required.roles, required.foreign_groups)
         await self._find_outdated_passwords(None, {role.name: role for role in required.roles})
 
     async def _find_password_users(self, copy: CopyId | None, names: list[str]) -> dict[str, str]:

@@ -37,19 +37,26 @@ FROM (SELECT roleid, member, grantor, false AS is_outdated
 WHERE NOT (m.rolsuper OR m.rolcreaterole OR starts_with(m.rolname, '{INTERNAL_ROLE_PREFIX}'))
 """
 # From PostgreSQL 16, a role with CREATEROLE can grant itself only the groups that it administers.
+# An administrator may have provisioned the arriving tenant, unless it belongs to another one.
+_IS_OTHER_OWNER = f"""{_IS_VERSION_16} AND NOT m.rolsuper AND m.rolname <> ALL(%s::name[])
+    AND m.oid IN (
+        SELECT datdba FROM pg_database UNION ALL SELECT role_oid FROM tenantshift.departed_tenants
+        UNION ALL SELECT role_oid FROM tenantshift.deleted_logins)"""
 _ADDITIONAL_MANAGERS_QUERY = f"""
 SELECT g.rolname, m.rolname, {_REVOCATION}
 FROM pg_auth_members JOIN pg_authid g ON g.oid = roleid JOIN pg_authid m ON m.oid = member
 WHERE {_IS_VERSION_16} AND g.rolname = ANY(%s::name[]) AND m.rolcreaterole AND NOT m.rolsuper
-    AND NOT pg_has_role(m.oid, g.oid, 'MEMBER WITH ADMIN OPTION')
-    AND (m.rolname = ANY(%s::name[]) OR NOT {ROLE_USE_CONDITION.format("(g.oid)")})
+    AND CASE WHEN pg_has_role(m.oid, g.oid, 'MEMBER WITH ADMIN OPTION')
+        THEN {_IS_OTHER_OWNER} AND NOT {ROLE_USE_CONDITION.format("(g.oid)")}
+        ELSE m.rolname = ANY(%s::name[]) OR NOT {ROLE_USE_CONDITION.format("(g.oid)")} END
 """
 # A group with a common member is one group. Otherwise two customers may have chosen one name.
 _GROUP_MEMBERS_QUERY = f"""
 SELECT rolname, ARRAY(
     SELECT m.rolname::text FROM pg_auth_members JOIN pg_authid m ON m.oid = member
     WHERE roleid = g.oid
-        AND NOT (m.rolsuper OR m.rolcreaterole OR starts_with(m.rolname, '{INTERNAL_ROLE_PREFIX}')))
+        AND NOT (m.rolsuper OR starts_with(m.rolname, '{INTERNAL_ROLE_PREFIX}'))
+        AND (NOT m.rolcreaterole OR {_IS_OTHER_OWNER}))
 FROM pg_authid g WHERE rolname = ANY(%s::name[]) AND {ROLE_USE_CONDITION.format("(g.oid)")}
 """
 
@@ -76,7 +83,7 @@ async def refuse_additional_members(server: PostgresServer, required: DatabaseRo
     fixes = [statement for statement, is_outdated in rows if not is_outdated]
     memberships = {(group, role.name) for role in required.roles for group, _ in role.memberships}
     for group, member, statement in await server.fetch_rows(
-        _ADDITIONAL_MANAGERS_QUERY, required.privileged_names, [*names, *nonmembers]
+        _ADDITIONAL_MANAGERS_QUERY, required.privileged_names, names, [*names, *nonmembers]
     ):
         if (group, member) not in memberships:
             fixes.append(statement)
@@ -97,7 +104,9 @@ async def _refuse_name_collisions(server: PostgresServer, required: DatabaseRole
     groups = {role.name for role in required.roles if not role.can_log_in}
     names = [*groups.intersection(required.privileged_names)]
     names += members.keys() & required.unused_groups
-    for group, actual in await server.fetch_rows(_GROUP_MEMBERS_QUERY, names) if names else []:
+    known_names = [role.name for role in required.roles]
+    rows = await server.fetch_rows(_GROUP_MEMBERS_QUERY, known_names, names) if names else []
+    for group, actual in rows:
         if (actual or members[group]) and members[group].isdisjoint(actual):
             raise RefusedError(
                 f'another database on the target uses a group "{group}" with none of the same '

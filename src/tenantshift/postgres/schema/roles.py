@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tenantshift.postgres.access.role_uses import find_using_databases
+from tenantshift.postgres.access.role_uses import find_using_databases, list_inactive_databases
 from tenantshift.postgres.catalog_text import build_restoring_statements
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.privileges import build_annotation_statements, build_set_clause
@@ -208,6 +208,11 @@ class DatabaseRoles(Struct, frozen=True):
     unused_groups: list[str]  # Membership in these gives access to no database.
     history: RoleHistory = RoleHistory()
     private_groups: PrivateGroups = PrivateGroups()
+    foreign_groups: dict[str, bool] = {}
+    """The `unused_groups` without a used parent, and whether the database's code can name each.
+
+    Another tenant's group arrives with a common member, and then learns of no revocation.
+    """
 
 
 async def read_database_roles(
@@ -224,11 +229,18 @@ async def read_database_roles(
     privileged_names = sorted(name for name, _, is_privileged, _ in rows if is_privileged)
     groups = {group for role in roles for group, _ in role.memberships if group in kinds}
     groups = groups.difference(privileged_names)
+    unused_groups = await server.fetch_column(_UNUSED_GROUPS_QUERY, list(groups)) if groups else []
+    used_groups = groups.difference(unused_groups)
+    while (
+        added := {r.name for r in roles if used_groups & dict(r.memberships).keys()} - used_groups
+    ):
+        used_groups |= added
     return DatabaseRoles(
         [_remove_password(role, role.name in disabled) for role in roles],
         privileged_names,
         await server.fetch_column(_PUBLIC_GRANTS_QUERY),
-        await server.fetch_column(_UNUSED_GROUPS_QUERY, list(groups)) if groups else [],
+        unused_groups,
+        foreign_groups={g: g in indirect_roles for g in unused_groups if g not in used_groups},
     )
 
 
@@ -301,8 +313,18 @@ async def list_replaceable_roles(server: PostgresServer, required: list[Database
     return [*disabled, *(name for name in names if name not in used)]
 
 
+async def _select_used_groups(
+    server: PostgresServer, groups: Mapping[str, bool]
+) -> dict[str, bool]:
+    """An import is a use too, because its members were compared before."""
+    if not groups:
+        return {}
+    retired = [name for name in await list_inactive_databases(server) if name.endswith(".old")]
+    return {name: groups[name] for name in await find_using_databases(server, groups, retired)}
+
+
 async def plan_role_changes(
-    server: PostgresServer, required: list[DatabaseRole]
+    server: PostgresServer, required: list[DatabaseRole], foreign_groups: Mapping[str, bool]
 ) -> tuple[dict[str, DatabaseRole], list[str]]:
     """Return the missing roles and grants. Refuse a role that differs in more than its password."""
     existing = await read_roles_by_name(server, [role.name for role in required])
@@ -315,18 +337,24 @@ async def plan_role_changes(
         refuse_conflict(role.find_conflict(existing.get(role.name)))
     missing = {r.name: r for r in required if r.kind.is_created and r.name not in existing}
     new_groups = {r.name for r in required if r.kind is RoleKind.REFERENCED} & {*disabled}
+    new_names, used_groups = (
+        {*missing, *new_groups},
+        await _select_used_groups(server, foreign_groups),
+    )
     grants = [
         grant
         for role in required
         if role.name in missing or role.name in existing
-        for grant in _plan_grants(role, existing, {*missing, *new_groups}, server.major_version)
+        for grant in _plan_grants(role, existing, new_names, used_groups, server.major_version)
     ]
     return missing, grants
 
 
-async def provide_roles(server: PostgresServer, required: list[DatabaseRole]) -> list[str]:
+async def provide_roles(
+    server: PostgresServer, required: list[DatabaseRole], foreign_groups: Mapping[str, bool] = {}
+) -> list[str]:
     """Return the names of the roles that were created."""
-    missing, grants = await plan_role_changes(server, required)
+    missing, grants = await plan_role_changes(server, required, foreign_groups)
     if not (missing or grants):
         return []
     async with server.borrow_session() as session:
@@ -362,9 +390,13 @@ def _plan_grants(
     role: DatabaseRole,
     existing: dict[str, DatabaseRole],
     missing_names: set[str],
+    foreign_groups: dict[str, bool],
     major_version: int,
 ) -> list[str]:
-    """Return the memberships to add: only those of a new role, or in one of `missing_names`."""
+    """Return the memberships to add: only those of a new role, or in one of `missing_names`.
+
+    A database of this server uses `foreign_groups`, so their members here are the current ones.
+    """
     name, actual, grants = quote_identifier(role.name), existing.get(role.name), []
     is_compared = role.kind is RoleKind.TENANT and not role.is_superuser
     is_compared |= role.kind is RoleKind.REFERENCED and not role.server_rights
@@ -378,6 +410,13 @@ def _plan_grants(
             )
         if actual and group in _list_groups(actual, options):
             continue
+        if group in foreign_groups:
+            if foreign_groups[group] and is_compared:
+                raise RefusedError(
+                    f"role {name} lacks a membership on the target that would give it access to "
+                    f"another database: revoke it on the source, or else run {grant} there"
+                )
+            continue
         if actual is None or group in missing_names:
             is_supported = major_version >= 16 or options in ("", "ADMIN OPTION")
             is_optional = not role.kind.is_created
@@ -387,6 +426,8 @@ def _plan_grants(
             raise RefusedError(f"role {name} lacks a membership on the target: {grant}")
     if actual and is_compared:
         for group in sorted(dict(actual.memberships).keys() - dict(role.memberships)):
+            if foreign_groups.get(group) is False:
+                continue
             grantors = [g.grantor for g in actual.grants if g.group == group]
             fix = "; ".join(
                 build_revocation(group, role.name, grantor)

@@ -20,6 +20,7 @@ from tenantshift.postgres.schema.libraries import check_preloaded_libraries
 from tenantshift.postgres.schema.properties import apply_properties
 from tenantshift.postgres.schema.relation_oids import store_former_oids
 from tenantshift.postgres.schema.restore import PACED_SERVER_SESSION_COUNT, verify_schema
+from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.schema.schema_roles import resolve_roles
 from tenantshift.postgres.schema.tablespaces import provide_tablespace
 from tenantshift.postgres.schema.type_renumbering import renumber_types
@@ -36,7 +37,6 @@ from tenantshift.postgres.transfer.writer import TargetWriter
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import FailureCause, RefusedError, UnavailableError
-from tenantshift.protocol.postgres import DatabaseRole
 from tenantshift.protocol.types import CopyId, Footprint
 
 MAX_SESSION_COUNT = 8
@@ -72,7 +72,7 @@ class ImportContext:
     names: DatabaseNames
     usage: UsageTracker
     templates: TemplateCache
-    provide_roles: Callable[[list[DatabaseRole]], Awaitable[None]]
+    provide_roles: Callable[[DatabaseRoles], Awaitable[None]]
     extend_reservation: Callable[[CopyId, Footprint], Awaitable[None]]
     pacer: ImportPacer
     checkpointer: ImportCheckpointer
@@ -305,7 +305,7 @@ class Import:
         await check_preloaded_libraries(context.server, step.properties.collect_settings(roles))
         self._defaults = await check_environment(context.server, step.environment)
         await refuse_additional_members(context.server, step.roles)
-        await context.provide_roles(roles)
+        await context.provide_roles(step.roles)
         for tablespace in step.tablespaces:
             await provide_tablespace(context.server, tablespace, [role.name for role in roles])
         if step.original_name is not None:
