@@ -110,6 +110,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [application-1: After a move, a tenant's `REVOKE` of a membership revoked nothing](application-1-lost-grantor.md)
 - [application-2: A login with `CREATEROLE` regained a revoked membership](application-2-member-with-createrole.md)
 - [application-4: `PostgresClient` failed every block with `namedtuple_row` or `scalar_row`](application-4-row-factories.md)
+- [application-5: One tenant's move restored a login's revoked access to another tenant](application-5-stale-foreign-group.md)
 - [apps-6: A move drops session pooling](apps-6-lost-pool-mode.md)
 - [campaign-1: `wait` ignores a region's part](campaign-1-missing-part.md)
 - [campaign-2: drained server refilled](campaign-2-drained-server-refilled.md)
