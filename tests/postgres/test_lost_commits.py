@@ -6,7 +6,7 @@ import contextlib
 import psycopg
 import pytest
 
-from tenantshift.protocol.postgres import LSN_SEQUENCE
+from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY, LSN_SEQUENCE
 from tenantshift.verification.polling import wait_until
 from tests.postgres.replicated_server import (
     COUNT_QUERY,
@@ -127,7 +127,12 @@ async def test_commit_that_the_library_abandons_stays_invisible_without_its_quor
         assert fetch_value(monitor, COUNT_QUERY) == 0
 
 
-async def test_library_block_that_reads_an_unreplicated_row_fails(create_cluster):
+def raise_rollback():
+    raise psycopg.Rollback
+
+
+@pytest.mark.parametrize("rolls_back", [False, True])
+async def test_library_block_that_reads_an_unreplicated_row_fails(create_cluster, rolls_back):
     cluster = create_server(create_cluster, 2)
     tenant = create_tenant(cluster)
     primary, _ = get_instances(cluster)
@@ -137,6 +142,22 @@ async def test_library_block_that_reads_an_unreplicated_row_fails(create_cluster
             disconnect_standbys(primary, writer)
             writer.execute("INSERT INTO note DEFAULT VALUES")
         assert await (await connection.execute(COUNT_QUERY)).fetchone() == (1,)
+        if rolls_back:
+            block.callback(raise_rollback)
 
         with pytest.raises(psycopg.OperationalError):
             await block.aclose()
+
+
+async def test_explicit_rollback_ends_a_library_block_without_an_error(create_cluster):
+    cluster = create_server(create_cluster, 2)
+    tenant = create_tenant(cluster)
+    async with open_library_client(cluster) as client:
+        for statement in ("INSERT INTO note DEFAULT VALUES", "SELECT 1 / 0"):
+            async with client.begin_transaction(tenant) as connection:
+                assert await (await connection.execute(COUNT_QUERY)).fetchone() == (0,)
+                with contextlib.suppress(psycopg.errors.DivisionByZero):
+                    await connection.execute(statement)
+                raise psycopg.Rollback
+        with connect_to_server(cluster, "db-0", tenant) as observer:
+            assert fetch_value(observer, "SELECT pg_try_advisory_lock(%s)", CUTOVER_LOCK_KEY)

@@ -47,6 +47,7 @@ _LAST_STATEMENTS = (
     f"SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NULL; {CONFIRM_PRIMARY};"
     + _UNLOCK_STATEMENT
 )
+_CONFIRMED_ROLLBACK = f"ROLLBACK; BEGIN; {CONFIRM_PRIMARY}; COMMIT; BEGIN"
 
 
 async def _roll_back_and_unlock(connection: Connection) -> None:
@@ -68,7 +69,12 @@ async def _run_confirmed_transaction(connection: Connection) -> AsyncIterator[No
             await transaction.enter_async_context(connection.transaction())
             rollback = await transaction.enter_async_context(contextlib.AsyncExitStack())
             rollback.push_async_callback(_roll_back_and_unlock, connection)
-            yield
+            try:
+                yield
+            except psycopg.Rollback:  # psycopg suppresses it, so the caller keeps what it has read.
+                with abort_after_timeout(connection, DEFAULT_TIMEOUT_SECONDS):
+                    await execute_own_query(connection, _CONFIRMED_ROLLBACK, prepare=False)
+                raise
             _check_can_commit(connection)
             # An abandoned `cursor.stream` is still active. Its cancellation fails this statement.
             if connection.info.transaction_status is not psycopg.pq.TransactionStatus.IDLE:
