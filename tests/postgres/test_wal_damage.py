@@ -7,7 +7,11 @@ import pytest
 from tenantshift.postgres.instance.control_file import read_control_fields
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.offline_wal import OfflineWalReader
-from tenantshift.postgres.instance.wal_damage import find_wal_damage
+from tenantshift.postgres.instance.wal_damage import (
+    find_torn_wal_end,
+    find_valid_wal_end,
+    find_wal_damage,
+)
 from tenantshift.postgres.instance.wal_positions import parse_lsn
 from tenantshift.postgres.programs import find_server_directory
 from tenantshift.verification.polling import wait_until
@@ -113,3 +117,18 @@ def test_zeroed_end_of_the_wal_is_found(crashed_primary):
     with segment.open("r+b") as file:
         os.pwrite(file.fileno(), bytes(8192), offset)
     assert check_instance(instance)
+
+
+def test_invalid_record_may_be_torn_only_after_the_stored_flush_position(crashed_primary):
+    instance, segment, offset = crashed_primary
+    files, programs = DataFiles(instance.data_directory), find_server_directory(MAJOR_VERSION)
+    control = read_control_fields(instance.pgdata, programs)
+    _, intact_lsn = find_valid_wal_end(files, programs, control)
+    flip_wal_bit(instance, "<marker>")
+
+    timeline, lsn = find_torn_wal_end(files, programs, control)
+    assert offset <= lsn % segment.stat().st_size and lsn < intact_lsn
+    files.store_flush_position(timeline, lsn)
+    assert find_torn_wal_end(files, programs, control) == (timeline, lsn)
+    files.store_flush_position(timeline, intact_lsn)
+    assert find_torn_wal_end(files, programs, control) is None

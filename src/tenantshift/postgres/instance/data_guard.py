@@ -9,14 +9,19 @@ import structlog
 from tenantshift.postgres.instance.control_file import read_control_fields
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.offline_wal import OfflineWalReader
-from tenantshift.postgres.instance.promotion import can_give_up_data, has_all_commits
+from tenantshift.postgres.instance.promotion import (
+    can_give_up_data,
+    count_read_quorum,
+    has_all_commits,
+    is_torn_wal_required,
+)
 from tenantshift.postgres.instance.settings import CopySource, InstanceSettings, PeerStatuses
 from tenantshift.postgres.instance.tablespace_stamps import TablespaceStamps, format_stamp_owner
 from tenantshift.postgres.instance.tablespaces import (
     get_stamp_file,
     list_stamp_files,
 )
-from tenantshift.postgres.instance.wal_damage import find_wal_damage
+from tenantshift.postgres.instance.wal_damage import find_torn_wal_end, find_wal_damage
 from tenantshift.postgres.instance.wal_positions import parse_upstream
 from tenantshift.postgres.instance.wal_reader import WalReader
 
@@ -57,6 +62,7 @@ class DataGuard:
         self.files = files
         self.tablespace_problem: str | None = None
         self.is_damaged = False
+        self.torn_wal_end: tuple[int, int] | None = None
         self.awaits_follower = False
         self.start_count = 0
         """The starts since PostgreSQL last answered."""
@@ -68,7 +74,9 @@ class DataGuard:
         self._stamps = stamps
 
     async def check_start(self) -> bool:
-        """Damaged WAL is replayed only if no other instance has data."""
+        """Damaged WAL is replayed only if no other instance has data, or if it may be torn and
+        have commits that they lack.
+        """
         self.start_count += 1
         if self.files.is_incomplete:
             return False
@@ -80,13 +88,26 @@ class DataGuard:
         self.files.store_copy_source(None)
         control = await asyncio.to_thread(read_control_fields, self.files.pgdata, self._programs)
         await asyncio.to_thread(self.files.unlogged.save_files, control)
+        is_damaged, torn_end = False, None
         if error := await asyncio.to_thread(find_wal_damage, self.files, self._programs, control):
-            logger.warning("wal_is_damaged", error=error)
-            empty_count = sum(peer.is_empty for peer in (await self._probe_peers()).values())
-            self.is_damaged = empty_count < len(self._settings.list_peers())
-        else:
-            self.is_damaged = False
-        return not self.is_damaged
+            torn_end = await asyncio.to_thread(
+                find_torn_wal_end, self.files, self._programs, control
+            )
+            logger.warning("wal_is_damaged", error=error, may_be_torn=torn_end is not None)
+            is_damaged = not await self._is_wal_required(torn_end)
+        self.is_damaged, self.torn_wal_end = is_damaged, torn_end if is_damaged else None
+        return not is_damaged
+
+    async def _is_wal_required(self, torn_end: tuple[int, int] | None) -> bool:
+        peers = (await self._probe_peers()).values()
+        if sum(peer.is_empty for peer in peers) == len(self._settings.list_peers()):
+            return True
+        return torn_end is not None and is_torn_wal_required(
+            torn_end,
+            self.files.read_system_identifier(),
+            peers,
+            count_read_quorum(self._settings),
+        )
 
     async def _check_tablespaces(self) -> bool:
         await asyncio.to_thread(self.files.tablespaces.finish_staging)

@@ -6,7 +6,6 @@ the WAL has none, and only a primary can write another.
 
 import asyncio
 import contextlib
-import re
 import time
 from pathlib import Path
 
@@ -15,12 +14,10 @@ import psutil
 from tenantshift.postgres.instance.control_file import read_control_fields, run_program
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.settings import WalState
-from tenantshift.postgres.instance.wal_damage import find_wal_range, run_waldump
-from tenantshift.postgres.instance.wal_positions import format_lsn, parse_lsn, parse_upstream
+from tenantshift.postgres.instance.wal_damage import find_valid_wal_end
+from tenantshift.postgres.instance.wal_positions import parse_lsn, parse_upstream
 
 MIN_UNCHANGED_SECONDS = 3.0
-
-_STATISTICS_END = re.compile(r"WAL statistics between \S+ and (\w+/\w+)")
 
 
 class OfflineWalReader:
@@ -70,23 +67,12 @@ class OfflineWalReader:
         files, programs = self._files, self._programs
         with contextlib.suppress(FileNotFoundError, KeyError):  # They have changed meanwhile.
             control = read_control_fields(files.pgdata, programs)
-            timeline, start_lsn, last_page_lsn = find_wal_range(files, control)
-            output = run_waldump(
-                files,
-                programs,
-                *("--stats", f"--timeline={timeline}", f"--start={format_lsn(start_lsn)}"),
-                f"--end={format_lsn(last_page_lsn + int(control['WAL block size']))}",
-            ).stdout
-            match = _STATISTICS_END.search(output)
+            timeline, lsn = find_valid_wal_end(files, programs, control)
             conninfo = run_program(
                 programs / "postgres", "-C", "primary_conninfo", "-D", files.pgdata
             )
-            if (
-                match
-                and not conninfo.returncode
-                and not parse_lsn(control["Backup start location"])
-            ):
-                lsn, upstream = parse_lsn(match[1]), parse_upstream(conninfo.stdout.strip())
+            if lsn and not conninfo.returncode and not parse_lsn(control["Backup start location"]):
+                upstream = parse_upstream(conninfo.stdout.strip())
                 if lsn >= parse_lsn(control["Minimum recovery ending location"]):
                     return WalState(
                         is_primary=False,

@@ -7,7 +7,7 @@ is damaged. These rules do not depend on etcd's contents, which can be old as we
 from collections.abc import Collection, Mapping
 from enum import Enum, auto
 
-from tenantshift.postgres.instance.settings import InstanceStatus, WalState
+from tenantshift.postgres.instance.settings import InstanceSettings, InstanceStatus, WalState
 
 
 class PromotionVerdict(Enum):
@@ -19,6 +19,12 @@ class PromotionVerdict(Enum):
 def count_synchronous_standbys(instance_count: int) -> int:
     """With the primary, they are a majority."""
     return instance_count // 2
+
+
+def count_read_quorum(settings: InstanceSettings) -> int:
+    """Asynchronous replication accepts the loss of recent commits."""
+    count = len(settings.instances)
+    return 1 if settings.is_asynchronous else count - count_synchronous_standbys(count)
 
 
 def judge_promotion(
@@ -33,6 +39,7 @@ def judge_promotion(
     may have an old or empty disk. A witness must not follow another instance than the candidate,
     or it could acknowledge a commit after it has answered. An instance without usable data is a
     witness if it is the only one, or if the candidate has the data for which it was erased.
+    One whose WAL may be torn can be intact, so it is a witness only if it is not ahead.
     """
     own = candidate.wal
     if own is None or own.upstream_addresses or not _has_read_local_wal(own):
@@ -47,6 +54,9 @@ def judge_promotion(
                 witnesses.append(False)
         elif peer.is_empty and candidate.is_only_copy:
             witnesses.append(False)
+        elif peer.torn_wal_end and peer.system_identifier == candidate.system_identifier:
+            if peer.torn_wal_end <= own.position:
+                witnesses.append(False)
         elif peer.is_empty or peer.is_damaged or peer.installation.ended_incarnation < incarnation:
             unusable_count += 1
         elif peer.wal is None or peer.system_identifier != candidate.system_identifier:
@@ -68,6 +78,26 @@ def judge_promotion(
     if sum(witnesses) >= read_quorum_size or len(witnesses) > read_quorum_size:
         return PromotionVerdict.APPROVED
     return PromotionVerdict.UNDECIDED
+
+
+def is_torn_wal_required(
+    torn_end: tuple[int, int],
+    system_identifier: int | None,
+    peers: Collection[InstanceStatus],
+    read_quorum_size: int,
+) -> bool:
+    """Return whether an instance whose valid WAL ends at `torn_end` must be the next primary.
+
+    Damage looks the same as a torn write, so a peer that is sure to have all commits is preferred.
+    """
+    members = [peer for peer in peers if peer.system_identifier == system_identifier]
+    positions = [peer.wal.position if peer.wal else peer.torn_wal_end for peer in members]
+    verified_count = sum(bool(peer.wal and peer.wal.is_verified) for peer in members)
+    answer_count = sum(
+        has_final_position(peer) or peer.is_empty or peer.is_damaged for peer in peers
+    )
+    is_ahead = all(position < torn_end for position in positions if position)
+    return is_ahead and verified_count < read_quorum_size <= answer_count
 
 
 def has_final_position(status: InstanceStatus) -> bool:

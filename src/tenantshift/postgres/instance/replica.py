@@ -18,7 +18,7 @@ from tenantshift.postgres.instance.data_guard import DataGuard
 from tenantshift.postgres.instance.patroni import Patroni
 from tenantshift.postgres.instance.promotion import (
     PromotionVerdict,
-    count_synchronous_standbys,
+    count_read_quorum,
     has_final_position,
     have_all_restarted,
     is_full_restart,
@@ -214,12 +214,8 @@ class PatroniReplica:
         return True
 
     def _judge_promotion(self, own: InstanceStatus, peers: PeerStatuses) -> PromotionVerdict:
-        count = len(self._settings.instances)
-        read_quorum_size = count - count_synchronous_standbys(count)
-        if self._is_asynchronous:
-            read_quorum_size = 1  # Asynchronous replication accepts the loss of recent commits.
         address = self._settings.get_own_address().sql_address
-        return judge_promotion(own, address, peers.values(), read_quorum_size)
+        return judge_promotion(own, address, peers.values(), count_read_quorum(self._settings))
 
     async def is_superseded_leader(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
         """Patroni demotes only a primary that has lost the leader lock."""
@@ -294,19 +290,21 @@ class PatroniReplica:
         if own.is_ready and not own.has_unlogged_data:
             self._guard.files.unlogged.discard_files()
         with contextlib.suppress(UnavailableError, SqlError):
-            if own.wal is None and primaries:
-                return await self._check_failed_starts(peers)
+            if primaries and not own.is_ready:
+                primary, peer = max(primaries, key=lambda item: item[0].timeline)
+                if own.wal is None:
+                    return await self._check_failed_starts(peer, peers)
+                return await self._follow_primary(own.wal, primary, peer, peers)
             if own.wal is None or own.is_ready:
                 self._condition = ()
-            elif primaries:
-                primary, peer = max(primaries, key=lambda item: item[0].timeline)
-                return await self._follow_primary(own.wal, primary, peer, peers)
             else:
                 await self._request_promotion(own.wal, self._judge_promotion(own, peers), peers)
         return False
 
-    async def _check_failed_starts(self, peers: PeerStatuses) -> bool:
+    async def _check_failed_starts(self, source: InstanceAddress, peers: PeerStatuses) -> bool:
         """The cause may be outside the data directory, so every other instance must be ready."""
+        if self._guard.torn_wal_end and not self._guard.check_follower(source.sql_address, peers):
+            return False
         ready_count = sum(peer.is_ready for peer in peers.values())
         if not self._guard.is_damaged:
             is_failing = self._guard.start_count > MAX_START_COUNT

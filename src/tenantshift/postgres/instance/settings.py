@@ -112,6 +112,7 @@ class InstanceStatus(Struct, frozen=True):
     awaits_follower: bool = False  # It has diverged, and is replaced once the primary has one.
     has_unlogged_data: bool = False  # Only its promotion would keep that.
     tablespace_identities: frozenset[str] = frozenset()
+    torn_wal_end: tuple[int, int] | None = None  # if a power loss can explain `is_damaged`
     has_responsive_disk: bool = False  # No recent write to it was slow.
 
     @property

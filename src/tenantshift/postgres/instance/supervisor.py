@@ -127,6 +127,7 @@ class Supervisor:
             awaits_follower=self._guard is not None and self._guard.awaits_follower,
             has_unlogged_data=self._files.unlogged.are_current(wal),
             tablespace_identities=self._identify_tablespaces(),
+            torn_wal_end=self._guard.torn_wal_end if self._guard else None,
             has_responsive_disk=self._disk_probe.is_responsive,
         )
         if wal is None:

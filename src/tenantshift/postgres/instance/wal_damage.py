@@ -22,6 +22,7 @@ _MAX_PAGE_HEADER_BYTES = 40
 _INVALID_RECORD = re.compile(
     "incorrect resource manager data checksum|incorrect prev-link|invalid resource manager ID"
 )
+_STATISTICS_END = re.compile(r"WAL statistics between \S+ and (\w+/\w+)")
 
 
 def run_waldump(files: DataFiles, programs: Path, *flags: str) -> subprocess.CompletedProcess[str]:
@@ -54,10 +55,8 @@ def find_wal_damage(files: DataFiles, programs: Path, control: dict[str, str]) -
     tail = read_wal(f"--start={format_lsn(tail_lsn)}")
     if _INVALID_RECORD.search(tail.stderr):
         return tail.stderr.strip()
-    # Zeros look like WAL that was never written. A flush at a page's start can split a record.
-    flush_lsn = files.read_flush_lsn(timeline)
-    if flush_lsn % int(control["WAL block size"]) > _MAX_PAGE_HEADER_BYTES:
-        end_lsn = max(end_lsn, flush_lsn)
+    # Zeros look like WAL that was never written.
+    end_lsn = max(end_lsn, _read_flushed_record_end(files, control, timeline))
     if end_lsn <= start_lsn:
         return None
     start_flag = f"--start={format_lsn(start_lsn)}"
@@ -66,6 +65,40 @@ def find_wal_damage(files: DataFiles, programs: Path, control: dict[str, str]) -
         # That includes a valid first record which ends after `end_lsn`.
         result = read_wal(start_flag, "--limit=1")
     return result.stderr.strip() if result.returncode > 0 else None
+
+
+def find_torn_wal_end(
+    files: DataFiles, programs: Path, control: dict[str, str]
+) -> tuple[int, int] | None:
+    """Return the end of the valid WAL, unless an invalid record is known to have been flushed.
+
+    A power loss keeps any subset of the sectors that were not flushed. The disk is then intact.
+    """
+    timeline, lsn = find_valid_wal_end(files, programs, control)
+    has_checkpoint = lsn > parse_lsn(control["Latest checkpoint location"])
+    is_torn = has_checkpoint and lsn >= _read_flushed_record_end(files, control, timeline)
+    return (timeline, lsn) if is_torn else None
+
+
+def _read_flushed_record_end(files: DataFiles, control: dict[str, str], timeline: int) -> int:
+    """Return 0 if it is unknown. A flush at a page's start can split a record."""
+    flush_lsn = files.read_flush_lsn(timeline)
+    return flush_lsn if flush_lsn % int(control["WAL block size"]) > _MAX_PAGE_HEADER_BYTES else 0
+
+
+def find_valid_wal_end(
+    files: DataFiles, programs: Path, control: dict[str, str]
+) -> tuple[int, int]:
+    """Return the newest timeline and the LSN at which recovery stops, or 0 without a record."""
+    timeline, start_lsn, last_page_lsn = find_wal_range(files, control)
+    output = run_waldump(
+        files,
+        programs,
+        *("--stats", f"--timeline={timeline}", f"--start={format_lsn(start_lsn)}"),
+        f"--end={format_lsn(last_page_lsn + int(control['WAL block size']))}",
+    ).stdout
+    match = _STATISTICS_END.search(output)
+    return timeline, parse_lsn(match[1]) if match else 0
 
 
 def find_wal_range(files: DataFiles, control: dict[str, str]) -> tuple[int, int, int]:
