@@ -32,6 +32,7 @@ def judge_promotion(
     candidate_address: str,
     peers: Collection[InstanceStatus],
     read_quorum_size: int,
+    absent_count: int = 0,
 ) -> PromotionVerdict:
     """Every commit is on at least one of any `read_quorum_size` instances.
 
@@ -40,18 +41,22 @@ def judge_promotion(
     or it could acknowledge a commit after it has answered. An instance without usable data is a
     witness if it is the only one, or if the candidate has the data for which it was erased.
     One whose WAL may be torn can be intact, so it is a witness only if it is not ahead.
+    If the candidate is behind the position that a peer began to copy from it, its disk may be old.
+    That peer is a witness only once no instance can have more.
     """
     own = candidate.wal
     if own is None or own.upstream_addresses or not _has_read_local_wal(own):
         return PromotionVerdict.UNDECIDED
     incarnation, witnesses = candidate.installation.ended_incarnation, [own.is_verified]
-    unusable_count = 0
+    unusable_count = later_copy_count = 0
     for peer in peers:
         if peer.installation.ended_incarnation > incarnation and not peer.is_empty:
             return PromotionVerdict.BEHIND
         if peer.is_empty and (source := peer.copy_source):
-            if source.sql_address == candidate_address or source.position <= own.position:
+            if source.position <= own.position:
                 witnesses.append(False)
+            elif source.sql_address == candidate_address:
+                later_copy_count += 1
         elif peer.is_empty and candidate.is_only_copy:
             witnesses.append(False)
         elif peer.torn_wal_end and peer.system_identifier == candidate.system_identifier:
@@ -73,6 +78,8 @@ def judge_promotion(
             return PromotionVerdict.BEHIND
         elif _has_read_local_wal(peer.wal) and peer.wal.upstream_addresses <= {candidate_address}:
             witnesses.append(peer.wal.is_verified)
+    if not absent_count and len(witnesses) + later_copy_count + unusable_count > len(peers):
+        witnesses += [False] * later_copy_count
     if unusable_count == 1:
         witnesses.append(False)
     if sum(witnesses) >= read_quorum_size or len(witnesses) > read_quorum_size:

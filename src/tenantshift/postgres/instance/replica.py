@@ -215,7 +215,9 @@ class PatroniReplica:
 
     def _judge_promotion(self, own: InstanceStatus, peers: PeerStatuses) -> PromotionVerdict:
         address = self._settings.get_own_address().sql_address
-        return judge_promotion(own, address, peers.values(), count_read_quorum(self._settings))
+        read_quorum_size = count_read_quorum(self._settings)
+        absent_count = len(self._settings.list_peers()) - len(peers)
+        return judge_promotion(own, address, peers.values(), read_quorum_size, absent_count)
 
     async def is_superseded_leader(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
         """Patroni demotes only a primary that has lost the leader lock."""
