@@ -112,6 +112,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [application-4: `PostgresClient` failed every block with `namedtuple_row` or `scalar_row`](application-4-row-factories.md)
 - [application-5: One tenant's move restored a login's revoked access to another tenant](application-5-stale-foreign-group.md)
 - [apps-6: A move drops session pooling](apps-6-lost-pool-mode.md)
+- [audit-1: A torn WAL write counted as the one bad disk](audit-1-torn-wal-write.md)
+- [audit-2: Interrupted rewinds elected the old disk of their source](audit-2-old-copy-source.md)
 - [audit-3: A library block that ended with `psycopg.Rollback` kept unconfirmed reads](audit-3-rollback-skips-confirmation.md)
 - [campaign-1: `wait` ignores a region's part](campaign-1-missing-part.md)
 - [campaign-2: drained server refilled](campaign-2-drained-server-refilled.md)
