@@ -1,6 +1,6 @@
 # extended-1: A restarted orchestrator answered that no server has the capacity
 
-**Found by** the extended suite. A model reproduced it in the simulation.
+**Found by** `test_random_commands_keep_every_promise`, 150 ms after an orchestrator's start. A model reproduced it in the simulation.
 
 **Symptom.** For about a second after an orchestrator's start, `tenant create` got a final refusal.
 
@@ -9,7 +9,7 @@ on a named server failed, `--dry-run` reported a blocker, a rebuild stored an or
 returned before the server's answer, and `server remove` and `declare-lost` skipped their checks of a running server.
 
 **Fix.** These requests wait for the servers' first heartbeats, as `rebalance` already did. A creation that only an unavailable server
-could take gets a retryable error that names it. Moves and drains already wait for their servers.
+could take gets a retryable error that names it, and the CLI repeats it. Moves and drains already wait for their servers.
 
 **Cost.** If a server is down, such a request waits until the heartbeat timeout has passed since the orchestrator connected to the catalog: 3.5 s up to 1,000 members.
 

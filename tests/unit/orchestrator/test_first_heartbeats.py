@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tenantshift.protocol import admin
+from tenantshift.protocol.errors import UnavailableError
 from tests.unit.orchestrator.region import simulate
 
 HEARTBEAT_DELAY_SECONDS = 1.5
@@ -35,9 +36,11 @@ async def test_creation_is_retryable_while_only_an_unavailable_server_fits(regio
     await region.call("servers.cordon_servers", ["db-0", "db-1"])
     region.kill("db-2")
     await asyncio.sleep(10)
-    error = (await region.create_tenant("new")).errors["new"]
-    assert error.retryable and "db-2" in error.message
-    assert not (await region.create_tenant("large", file_count=2000)).errors["large"].retryable
+    with pytest.raises(UnavailableError, match="except db-2"):
+        await region.create_tenant("new")
+    specs = [admin.TenantSpec(name="new"), admin.TenantSpec(name="large", file_count=2000)]
+    errors = (await region.call("tenants.create_tenants", specs)).errors
+    assert (errors["new"].retryable, errors["large"].retryable) == (True, False)
 
 
 @simulate

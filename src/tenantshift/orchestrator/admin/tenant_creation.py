@@ -129,6 +129,8 @@ class TenantCreation:
             else:
                 error = RefusedError(f"{message}; add or uncordon a server")
             self.errors[request.tenant] = error
+        if len(requests) == len(self._requests) and all(e.retryable for e in self.errors.values()):
+            raise error  # Clients repeat a request that fails as a whole.
 
     async def _create_on_server(self, group: tuple[str, list[CreationRequest]]) -> None:
         server, requests = group
