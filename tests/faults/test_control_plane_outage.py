@@ -3,6 +3,7 @@
 import contextlib
 import time
 
+import psutil
 import pytest
 
 from tenantshift.verification.checks.termination import MAX_WRITE_OUTAGE_SECONDS
@@ -11,6 +12,7 @@ from tenantshift.verification.history import Origin
 from tenantshift.verification.polling import wait_until
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.workload import Workload
+from tests.postgres.poolers import pause_processes
 
 OUTAGE_SECONDS = MAX_WRITE_OUTAGE_SECONDS + 20
 CUTOVER_STEPS = [
@@ -21,16 +23,23 @@ CUTOVER_STEPS = [
 ]
 
 
+def is_stopped(process):
+    return process.status() == psutil.STATUS_STOPPED
+
+
 def move_without_control_plane(cluster, failpoint_name, strategy, outage_seconds):
     (tenant,) = cluster.create_tenants("db-0")
     cluster.wait_for_write(tenant, "db-0")
     command = ("move", tenant, "--to", "db-1", "--strategy", strategy)
+    # A search at the failpoint can take seconds, after which the routers' queues shed requests.
+    roots = cluster.get_processes("orchestrator", "catalog")
+    processes = [process for root in roots for process in root.list_process_tree()]
     with cluster.check_traffic([tenant]) as recording:
         with contextlib.ExitStack() as outage:
             with cluster.pause_operation_at(failpoint_name, *command) as move:
                 operation_id = move.id
-                for process in cluster.get_processes("orchestrator", "catalog"):
-                    outage.enter_context(process.keep_paused())
+                outage.enter_context(pause_processes(processes))
+                wait_until(lambda: all(map(is_stopped, processes)), "they have stopped")
             server_resumed_at = time.monotonic()
             cluster.wait_for_write(tenant, "db-1")
             time.sleep(outage_seconds)

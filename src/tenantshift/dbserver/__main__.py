@@ -24,8 +24,8 @@ from tenantshift.runtime.hooks import HookRunner
 from tenantshift.runtime.http_endpoints import serve_process_http
 from tenantshift.runtime.process import ProcessContext, run_process
 
-LOCK_TIMEOUT_SECONDS = 5.0
-"""The workers of a killed member hold its lock until they have exited too."""
+LOCK_TIMEOUT_SECONDS = 30.0
+"""The workers of a killed member hold its lock until they exit, late on a busy host."""
 DIRECTORY_CHECK_INTERVAL_SECONDS = 1.0
 
 
