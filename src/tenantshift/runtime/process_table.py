@@ -11,6 +11,7 @@ import psutil
 EXIT_ERRORS = (psutil.NoSuchProcess, FileNotFoundError)
 EXEC_TIMEOUT_SECONDS = 5.0
 _EXEC_POLL_SECONDS = 0.005
+_MAX_LISTING_ATTEMPTS = 3
 
 
 def search_processes(is_match: Callable[[list[str]], bool]) -> list[psutil.Process]:
@@ -33,13 +34,10 @@ def exclude_forks(matches: list[psutil.Process]) -> list[psutil.Process]:
 
 def list_descendants(process: psutil.Process) -> list[psutil.Process]:
     """Return nothing if `process` has exited. The exit of a descendant hides no other."""
-    while True:
-        try:
+    for _ in range(_MAX_LISTING_ATTEMPTS):
+        with contextlib.suppress(*EXIT_ERRORS):
             return process.children(recursive=True)
-        except psutil.NoSuchProcess:
-            return []
-        except FileNotFoundError:
-            continue
+    return []
 
 
 def _read_argv(process: psutil.Process) -> list[str]:
