@@ -144,6 +144,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [ci-10: `down` failed with a missing `/proc/PID/stat`](ci-10-missing-stat-file.md)
 - [ci-11: A test's move finished before its target was killed](ci-11-takeover-before-a-kill.md)
 - [ci-12: A test's wait for a promotion was cancelled by the standby](ci-12-snapshot-on-a-standby.md)
+- [ci-13: A test's own pause made a router shed a request](ci-13-long-pause-at-a-failpoint.md)
 - [clients-1: A cutover terminates library blocks](clients-1-terminated-blocks.md)
 - [clients-2: A session cutover pauses for 31 s and ends a transaction](clients-2-session-cutover.md)
 - [clients-3: A stale route writes to a released database](clients-3-released-database.md)
@@ -221,6 +222,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [extended-1: A restarted orchestrator answered that no server has the capacity](extended-1-first-heartbeats.md)
 - [extended-2: The fault harness raised `KeyError`](extended-2-corrupted-overload-tenant.md)
 - [extended-3: A PostgreSQL instance had two supervisors](extended-3-duplicate-process.md)
+- [extended-4: A restarted stand-in member exited on a busy host](extended-4-slow-worker-exit.md)
 - [failover-1: A diverged standby confirmed commits that it did not have](failover-1-diverged-standby-confirms-commits.md)
 - [failover-2: A preallocated WAL segment made an intact primary look damaged](failover-2-preallocated-segment.md)
 - [A stall of 0.8 s replaces a healthy primary (journal 32)](first-stall-of-a-primary.md)
