@@ -157,9 +157,10 @@ async def test_revocation_and_rotation_apply_to_an_open_connection(peer):
     assert await peer.call(Echo(b"row")) == b"row"
 
 
-async def test_unsupported_version_is_refused_with_both_versions(peer, monkeypatch):
-    monkeypatch.setattr(client, "PROTOCOL_VERSION", 99)
-    with pytest.raises(UnreachableError, match=r"version 99 is not supported.*uses version 3"):
+@pytest.mark.parametrize("version", [3, 99])
+async def test_unsupported_version_is_refused_with_both_versions(peer, monkeypatch, version):
+    monkeypatch.setattr(client, "PROTOCOL_VERSION", version)
+    with pytest.raises(UnreachableError, match=f"version {version} is not supported.*version 4"):
         await peer.call(Echo(b""))
 
 
