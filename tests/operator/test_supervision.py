@@ -7,11 +7,13 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
 import tenantshift
+from tenantshift.cli.commands.cluster import _restart_exited_processes
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import read_deployment
 from tenantshift.launcher.processes import find_processes, is_process_running, stop_processes
@@ -141,3 +143,18 @@ def test_up_continues_after_its_duplicate_of_a_running_process_has_exited(cluste
         launcher.wait_until_healthy(180, print)
 
     assert record.pid == pid
+
+
+def test_down_during_a_restart_by_the_supervisor_holds(cluster, monkeypatch):
+    def start_processes_after_down(*arguments, **options):
+        cluster.run_json("down")
+        return start_processes(*arguments, **options)
+
+    cluster.start()
+    state, start_processes = StateDirectory(cluster.state_directory), Cluster.start_processes
+    monkeypatch.setattr(Cluster, "start_processes", start_processes_after_down)
+
+    _restart_exited_processes(Mock(state=state))
+
+    assert not find_processes(state)
+    assert state.list_stopped_names() == {process.name for process in cluster.get_processes()}

@@ -96,7 +96,9 @@ class Cluster:
             old.pid = new.pid
         return stored == self.file
 
-    def start_processes(self, names: Collection[str] | None = None) -> list[str]:
+    def start_processes(
+        self, names: Collection[str] | None = None, *, clears_stop_marks: bool = True
+    ) -> list[str]:
         """Start those of `names` (default: all) that are not running, and return them."""
         write_json_file(self._state.deployment_file, self._deployment)
         running = find_processes(self._state)
@@ -104,7 +106,8 @@ class Cluster:
         for record in self.file.processes:
             if names is not None and record.name not in names:
                 continue
-            self._state.unmark_stopped(record.name)
+            if clears_stop_marks:
+                self._state.unmark_stopped(record.name)
             if record.name in running:
                 self._processes[record.name] = running[record.name]
             else:

@@ -196,7 +196,11 @@ def _supervise_processes(session: CommandSession, was_healthy: bool) -> bool:
 def _restart_exited_processes(session: CommandSession) -> Cluster:
     cluster = Cluster(session.state, read_deployment(session.state))
     names = {record.name for record in cluster.file.processes} - session.state.list_stopped_names()
-    for name in cluster.start_processes(names):
+    started_names = set(cluster.start_processes(names, clears_stop_marks=False))
+    # A concurrent `down` marks its processes before it lists them, so one side stops these.
+    if stopped_names := started_names & session.state.list_stopped_names():
+        stop_named_processes(session.state, stopped_names)
+    for name in sorted(started_names - stopped_names):
         _log_warning(session, f"{name} had exited and was restarted")
     return cluster
 
