@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import (
     connect_to_server,
@@ -10,11 +12,24 @@ from tests.postgres.support import (
     wait_for_problem,
 )
 
+REMOVE_FIRST_IDENTITY = (
+    "UPDATE tenantshift.server SET assignment = assignment::jsonb - 'first_identity'"
+)
+UNRECOGNIZED = [pytest.mark.extended, pytest.mark.xfail(reason="admin-1", raises=AssertionError)]
 
-def test_backup_is_closed_although_the_catalog_was_rebuilt_since(create_cluster):
+
+@pytest.mark.parametrize("is_earlier_release", [False, pytest.param(True, marks=UNRECOGNIZED)])
+def test_backup_is_closed_although_the_catalog_was_rebuilt_since(
+    create_cluster, is_earlier_release
+):
     cluster = create_postgres_cluster(create_cluster, app_server_count=0)
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     instance = cluster.get_process("db-0-postgres-0")
+    if is_earlier_release:
+        for index in range(2):
+            cluster.get_process(f"db-0-{index}").kill()
+        with connect_to_server(cluster, "db-0") as connection:
+            connection.execute(REMOVE_FIRST_IDENTITY)
     cluster.stop()
     backup = instance.snapshot_disk()
     cluster.get_processes("catalog")[0].wipe_disk()

@@ -18,6 +18,7 @@ import structlog
 from tenantshift.catalog import rollbacks
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.servers import get_server_keys
+from tenantshift.dbserver.data_directory import WAL_PATH
 from tenantshift.dbserver.serving.driver import StandinDriver
 from tenantshift.orchestrator.recovery.unexpected_copies import (
     delete_unexpected_copy,
@@ -27,6 +28,7 @@ from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
 from tenantshift.protocol.errors import RowNotFoundError, TenantshiftError
 from tenantshift.protocol.types import CopyId, CopyRole
+from tenantshift.replication.wal_format import decode_header
 from tests.simulation import scenario
 from tests.simulation.checker import Checker
 from tests.simulation.cutover import SOURCE, TENANT, InterruptedMove, list_members
@@ -345,9 +347,11 @@ async def _act_as_operator(fleet):
 def _move_directory_aside(fleet, view):
     """A sole member keeps a disk from before its server's rebuild, and asks for this."""
     checker, (node,) = fleet.checker, list_members(fleet, view.name)
-    is_outdated = view.name == checker.server and view.incarnation > 1
-    checker.require(is_outdated, f"an intact disk is refused: {view.state_reason}")
+    checker.require(view.name == checker.server, f"an intact disk is refused: {view.state_reason}")
     if not checker.is_disk_replaced:  # The report outlasts the disk until the next heartbeat.
+        header = decode_header(bytes(node.volume.find_inode(WAL_PATH).contents))
+        is_outdated = header.incarnation < view.incarnation and node.list_copy_directories()
+        checker.require(is_outdated, f"a usable disk is refused: {view.state_reason}")
         checker.is_disk_replaced = True
         node.cut_power()
         node.replace_disk(None)

@@ -63,6 +63,7 @@ async def test_catalog_that_lacks_the_move_releases_no_copy(
     region.start("db-1")
     await region.wait_for_tenant("t0", server="db-1")
     await region.check_value()
+    await region.write_value("t3")
     await asyncio.sleep(10)
     assert get_roles(region, "db-0") == {1: "fenced"}
 
@@ -90,6 +91,7 @@ async def test_hold_outlasts_a_restart_after_the_catalog_loss(region, step, hold
     region.start("db-1")
     await region.wait_for_tenant("t0", server="db-1")
     await region.check_value()
+    await region.write_value("t3")
     await asyncio.sleep(10)
     assert get_roles(region, "db-0") == {1: "fenced"}
 

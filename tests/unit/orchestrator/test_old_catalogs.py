@@ -251,7 +251,7 @@ async def list_problem_kinds(region):
 async def test_latest_disks_serve_after_a_run_with_empty_directories(
     region, replica_count, has_backup, restart_count
 ):
-    """With `restart_count`, the real log has the higher generation, and needs no acceptance."""
+    """With `restart_count` and no backup, the real log has the higher generation, and leads."""
     for _ in range(restart_count):
         region.kill("db-1")
         region.start("db-1")
@@ -266,7 +266,8 @@ async def test_latest_disks_serve_after_a_run_with_empty_directories(
     for name in ("db-1-2", "db-1-0"):
         replace_disk(region, name, disks[name])
         await asyncio.sleep(20)
-    await ignore_product_errors(region.call_with_core(accept_server_rollback, "db-1"))
+    if has_backup or not restart_count:
+        await region.call_with_core(accept_server_rollback, "db-1")
     await region.wait_for_tenant("t1", server="db-1")
     await region.check_value("t1")
     await region.wait_for_server("db-1", healthy=True)
