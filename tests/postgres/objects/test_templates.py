@@ -56,9 +56,17 @@ def move_together(servers, pairs, strategy):
     return oids
 
 
+def wait_for_template_expiry(servers):
+    """While an earlier test's template is being dropped, its schema gets no new one."""
+    query = "SELECT FROM pg_database WHERE starts_with(datname, 'tenantshift_template_')"
+    with open_connection(servers.get_conninfo(TARGET)) as target:
+        wait_until(lambda: not target.execute(query).rowcount, "the templates expire", 240)
+
+
 @pytest.mark.parametrize("strategy", ["dump", "stream"])
 def test_tenants_with_their_own_roles_share_a_template(servers, versions, strategy):
     pairs = [DatabasePair(servers, SEPARATE_ROLES) for _ in range(3)]
+    wait_for_template_expiry(servers)
     assert len(set(move_together(servers, pairs, strategy))) < len(pairs)
     for pair in pairs:
         pair.assert_equal_on_source_version(versions)
@@ -68,6 +76,7 @@ def test_spare_copy_keeps_nothing_of_its_template_tenant_and_is_dropped_when_idl
     servers, versions
 ):
     pairs = [DatabasePair(servers, SEPARATE_ROLES) for _ in range(4)]
+    wait_for_template_expiry(servers)
     query = "SELECT oid FROM pg_database WHERE datname LIKE %s"
     with open_connection(servers.get_conninfo(TARGET)) as connection:
 
@@ -110,16 +119,12 @@ def test_tenant_keeps_its_schema_if_its_predicted_template_is_replaced(servers, 
         DatabasePair(servers, parse_case(f"-- setup\n{setup.format(scale)}"))
         for scale in (0, 0, 0, 2, 2)
     )
-    query = "SELECT FROM pg_database WHERE starts_with(datname, 'tenantshift_template_')"
-    with (
-        open_connection(servers.get_conninfo(TARGET)) as target,
-        open_connection(servers.get_conninfo(SOURCE, delayed.tenant)) as batch,
-    ):
+    with open_connection(servers.get_conninfo(SOURCE, delayed.tenant)) as batch:
         move_together(servers, [first, second], "dump")
         with batch.transaction():
             batch.execute("LOCK filler_0")  # pg_dump waits for this transaction.
             operation_id = delayed.start_move("dump")
-            wait_until(lambda: not target.execute(query).rowcount, "the template expires", 240)
+            wait_for_template_expiry(servers)
             move_together(servers, [third], "dump")
             move_together(servers, [similar], "dump")
     move = delayed.finish_move(operation_id)
