@@ -223,7 +223,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [extended-2: The fault harness raised `KeyError`](extended-2-corrupted-overload-tenant.md)
 - [extended-3: A PostgreSQL instance had two supervisors](extended-3-duplicate-process.md)
 - [extended-4: A restarted stand-in member exited on a busy host](extended-4-slow-worker-exit.md)
-- [extended-5: Three equal schemas shared no template (open)](extended-5-unshared-template.md)
+- [extended-5: Three equal schemas shared no template](extended-5-unshared-template.md)
 - [failover-1: A diverged standby confirmed commits that it did not have](failover-1-diverged-standby-confirms-commits.md)
 - [failover-2: A preallocated WAL segment made an intact primary look damaged](failover-2-preallocated-segment.md)
 - [A stall of 0.8 s replaces a healthy primary (journal 32)](first-stall-of-a-primary.md)

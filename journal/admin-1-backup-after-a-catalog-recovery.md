@@ -12,4 +12,4 @@ the incarnation counts too, which covers most backups of earlier releases. Revis
 
 **Cost.** One optional field in the server's record and assignment.
 
-**Test.** tests/postgres/test_disks_before_rebuild.py.
+**Test.** tests/postgres/test_disks_before_rebuild.py, with an expected failure for such a backup.
