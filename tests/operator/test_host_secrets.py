@@ -1,7 +1,5 @@
 """`up` without a fleet file installs the secrets that were copied to its host."""
 
-import shutil
-
 import pytest
 
 from tenantshift.verification.cluster import CommandError
@@ -44,8 +42,12 @@ def test_revoked_token_is_refused(fleet):
     assert is_accepted(fleet, new_token)
 
 
-def test_installed_secrets_outlast_their_directory(fleet):
+@pytest.mark.parametrize("pattern", ["*", "*key*"])
+def test_installed_secrets_outlast_their_files(fleet, pattern):
     expected = get_admin_tokens(fleet)
-    shutil.rmtree(fleet.directory / "vault")
+    paths = list((fleet.directory / "vault/hosts/a").glob(pattern))
+    assert paths
+    for path in paths:
+        path.unlink()
     fleet.run_json("a", "up")
     assert get_admin_tokens(fleet) == expected

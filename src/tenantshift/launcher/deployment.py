@@ -15,6 +15,7 @@ from tenantshift.launcher.postgres import check_poolers_stay
 from tenantshift.launcher.processes import stop_named_processes
 from tenantshift.launcher.state import StateDirectory, read_json_file
 from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.runtime.tls import CERTIFICATE_FILE_NAME
 
 _IMMUTABLE_SERVER_KEYS = ("driver", "region", "replica_count")
 
@@ -38,21 +39,38 @@ def install_fleet(
         secret_files.create_local_secrets(state)
     else:
         directory = secrets_directory or secret_files.get_default_secrets_directory(fleet_path)
-        secret_files.install_host_secrets(directory, host, state)
-        deployment.secrets_directory = str(directory.absolute())
+        _install_secrets(state, deployment, directory, host)
     secret_files.store_webhook_url(fleet, state)
     return deployment
 
 
 def refresh_secrets(state: StateDirectory, deployment: Deployment) -> None:
-    """Install this host's secrets again, unless they were removed from their directory."""
+    """Install this host's secrets if their directory has new ones."""
     if deployment.host is None:
         secret_files.create_local_secrets(state)  # An earlier version may have needed fewer.
     elif deployment.secrets_directory:
         directory = Path(deployment.secrets_directory)
-        if (directory / secret_files.HOSTS_DIRECTORY_NAME / deployment.host).is_dir():
-            secret_files.install_host_secrets(directory, deployment.host, state)
+        digest = _compute_secrets_digest(directory, deployment.host)
+        if digest not in (None, deployment.secrets_digest):
+            _install_secrets(state, deployment, directory, deployment.host)
             secret_files.store_webhook_url(deployment.fleet, state)
+
+
+def _install_secrets(
+    state: StateDirectory, deployment: Deployment, directory: Path, host: str
+) -> None:
+    digest = _compute_secrets_digest(directory, host)
+    secret_files.install_host_secrets(directory, host, state)
+    deployment.secrets_directory, deployment.secrets_digest = str(directory.absolute()), digest
+
+
+def _compute_secrets_digest(directory: Path, host: str) -> str | None:
+    """Return None if the files are unreadable. They may be removed once they are installed."""
+    host_directory = directory / secret_files.HOSTS_DIRECTORY_NAME / host
+    with contextlib.suppress(OSError):
+        names = (secret_files.CREDENTIALS_FILE_NAME, CERTIFICATE_FILE_NAME)
+        return "".join(_compute_digest(host_directory / name) for name in names)
+    return None
 
 
 def find_edited_fleet_file(deployment: Deployment) -> str | None:

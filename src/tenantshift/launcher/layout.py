@@ -39,6 +39,7 @@ class Deployment(msgspec.Struct, kw_only=True):
     working_directory: str
     fleet_file: tuple[str, str] | None = None  # its path and SHA-256 at the last `up FLEET.toml`
     secrets_directory: str | None = None  # at that command, if it had `--host`
+    secrets_digest: str | None = None  # of the files that were last installed from it
     registered_servers: dict[str, ServerSpec] = {}  # as last sent to the catalog
     edit_counts: dict[str, int] = {}  # by server: orders the hosts' `registered_servers`
     ports: dict[str, dict[str, int]] = {}  # by host address, then by PROCESS/PORT_NAME
