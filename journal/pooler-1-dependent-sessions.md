@@ -6,7 +6,7 @@ The move rolled back after seven stalls of 1.3 s.
 **Cause.** The fix of connector-3 stops each idle client, and sends `RECONNECT` only once no transaction is open. Here a transaction waits for a stopped client.
 
 **Fix.** While transactions are open, the agent terminates a backend that has been idle for 0.1 s with its client stopped, if that client
-has sent a statement or holds an advisory lock that another awaits. The transaction that needs it then fails in the application, and rolls back.
+has sent a statement. The holder of an advisory lock [ends later](session-1-released-advisory-lock.md). The transaction that needs it then fails in the application, and rolls back.
 An earlier `RECONNECT` was rejected: it cannot be limited to some sessions, so it would again end a pipelined batch after a `COMMIT`.
 
 Four such workers ran with three pipelines, four users of an advisory lock and three clients with long transactions. All 14 moves succeeded,

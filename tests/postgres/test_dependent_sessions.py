@@ -11,6 +11,7 @@ import psycopg
 import pytest
 from psycopg.pq import ExecStatus
 
+from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import run_external_server
 from tests.postgres.support import connect_to_tenant, create_postgres_cluster
 from tests.postgres.test_pooled_clients import (
@@ -21,6 +22,10 @@ from tests.postgres.test_pooled_clients import (
 )
 
 WORKER_COUNT = 8
+LOCK_QUERY = "SELECT pg_advisory_lock(1)"
+WAITERS_QUERY = """
+SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory'
+"""
 
 
 @pytest.fixture(scope="module")
@@ -117,16 +122,64 @@ def test_session_whose_pipeline_never_drains_prevents_no_move(cluster):
     assert count_notes(cluster, tenant) >= commit_count > 0
 
 
-def test_idle_session_stays_connected_if_the_cutover_gives_up(cluster):
-    tenant = create_session_tenant(cluster)
-    with (
-        contextlib.closing(connect_to_tenant(cluster, tenant)) as leader,
-        contextlib.closing(connect_to_tenant(cluster, tenant)) as writer,
-    ):
-        leader.execute("SELECT pg_advisory_lock(1)")
-        move = fail_first_cutover(cluster, tenant, writer)
-        leader.execute("SELECT")
+def start_waiting_for_lock(waiter, holder):
+    waiter_count = holder.execute(WAITERS_QUERY).rowcount
+    waiter.pgconn.send_query(LOCK_QUERY.encode())
+    wait_until(lambda: holder.execute(WAITERS_QUERY).rowcount > waiter_count, "it awaits the lock")
+
+
+def has_result(connection):
+    connection.pgconn.consume_input()
+    return not connection.pgconn.is_busy()
+
+
+@pytest.mark.parametrize("activity", ["none", "waiter", "keepalive"])
+def test_session_keeps_its_advisory_lock_while_a_transaction_is_open(cluster, activity):
+    """session-1: The cutover gives up, and the lock still protects that transaction."""
+    tenant, stopped = create_session_tenant(cluster), threading.Event()
+
+    def start_waiter():
+        if activity == "waiter":
+            start_waiting_for_lock(waiter, holder)
+
+    def send_keepalives():
+        while activity == "keepalive" and not stopped.wait(0.01):
+            holder.execute("SELECT")
+
+    with contextlib.ExitStack() as cleanup:
+        holder, writer, waiter = (
+            cleanup.enter_context(contextlib.closing(connect_to_tenant(cluster, tenant)))
+            for _ in range(3)
+        )
+        holder.execute(LOCK_QUERY)
+        executor = cleanup.enter_context(ThreadPoolExecutor())
+        cleanup.callback(stopped.set)
+        keepalives = executor.submit(send_keepalives)
+        move = fail_first_cutover(cluster, tenant, writer, start_waiter)
+        stopped.set()
+        keepalives.result()
+        assert holder.execute("SELECT pg_advisory_unlock(1)").fetchone() == (True,)
         writer.execute("COMMIT")
+        move.assert_ends_in("succeeded")
+
+
+def test_lock_holders_other_session_ends_with_its_lock(cluster):
+    """session-1: The cutover gives up, because the waiter's transaction then stays open."""
+    tenant = create_session_tenant(cluster)
+    with contextlib.ExitStack() as cleanup:
+        holder, writer, waiter = (
+            cleanup.enter_context(contextlib.closing(connect_to_tenant(cluster, tenant)))
+            for _ in range(3)
+        )
+        holder.execute(LOCK_QUERY)
+        writer.execute("SELECT")
+        move = fail_first_cutover(
+            cluster, tenant, waiter, lambda: start_waiting_for_lock(waiter, holder)
+        )
+        wait_until(lambda: has_result(waiter), "the waiter has the lock")
+        with pytest.raises(psycopg.OperationalError):
+            writer.execute("INSERT INTO note DEFAULT VALUES")
+        waiter.close()
         move.assert_ends_in("succeeded")
 
 

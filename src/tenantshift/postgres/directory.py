@@ -47,8 +47,9 @@ _IDLE_TERMINATION_QUERY = """
 SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 WHERE datname = %s AND pid = ANY(%s::int[]) AND state = 'idle' AND wait_event = 'ClientRead'
 """
-_LOCK_HOLDERS_QUERY = """
-SELECT DISTINCT unnest(pg_blocking_pids(pid)) FROM pg_stat_activity
+_LOCK_HOLDERS_QUERY = "SELECT DISTINCT pid FROM pg_locks WHERE locktype = 'advisory' AND granted"
+_LOCK_WAITERS_QUERY = """
+SELECT pid, pg_blocking_pids(pid) && %s::int[] FROM pg_stat_activity
 WHERE datname = %s AND wait_event = 'advisory'
 """
 
@@ -170,8 +171,13 @@ class Directory:
     async def end_idle_backends(self, request: EndIdleBackends) -> None:
         database = self._names.get_name(request.copy)
         async with self._query_slots:
-            holders = await self._server.fetch_column(_LOCK_HOLDERS_QUERY, database)
-            if pids := set(request.pids) & {*holders, *request.queued_pids}:
+            rows = await self._server.fetch_rows(_LOCK_WAITERS_QUERY, request.pids, database)
+            waiters = {pid for pid, _ in rows}
+            if waiters.issuperset(request.other_pids) and any(is_blocked for _, is_blocked in rows):
+                pids = set(request.pids)
+            elif pids := set(request.queued_pids):
+                pids.difference_update(await self._server.fetch_column(_LOCK_HOLDERS_QUERY))
+            if pids:
                 await self._server.fetch_rows(_IDLE_TERMINATION_QUERY, database, list(pids))
 
     async def get_release_name(self, request: postgres.GetReleaseName) -> str:

@@ -149,12 +149,15 @@ class GetBusyBackends(ServerRequest[dict[int, BusyBackend]], frozen=True):
 class EndIdleBackends(ServerRequest[None], frozen=True):
     """Terminates those of `pids` that are idle in `copy`, and that a transaction may wait for.
 
-    These are the `queued_pids`, and the holders of an advisory lock that a backend waits for.
+    These are the `queued_pids` that hold no advisory lock. Such a lock can protect the work of
+    another session. So a holder ends only with all of `pids`, once all `other_pids` wait for an
+    advisory lock, and one of `pids` blocks a waiter.
     """
 
     copy: CopyId
     pids: list[int]
     queued_pids: list[int]  # whose clients have sent a statement that PgBouncer has not read
+    other_pids: list[int]  # of the PgBouncer's remaining sessions in `copy`
 
 
 class SetPoolMode(ServerRequest[None], frozen=True):

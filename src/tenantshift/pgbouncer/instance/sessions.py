@@ -162,8 +162,11 @@ class SessionCloser:
     ) -> None:
         """A transaction can wait for a stopped client's statement, or for its advisory lock."""
         queued_pids = [pid for pid in idle_pids if has_unread_data(clients[pid])]
+        other_pids = list(clients.keys() - idle_pids)
         with contextlib.suppress(TenantshiftError):
-            await self._call_source(request, EndIdleBackends, request.copy, idle_pids, queued_pids)
+            await self._call_source(
+                request, EndIdleBackends, request.copy, idle_pids, queued_pids, other_pids
+            )
         _release_ended_sessions(clients, await self._list_backends(request.copy.tenant))
 
     async def _stop_idle_clients(
