@@ -40,6 +40,20 @@ def _select_options(
     return options
 
 
+def _keep_lost_grantors(
+    expected: dict[str, set[str]], actual: dict[str, set[str]]
+) -> dict[str, set[str]]:
+    """The source has "" for a grantor that it lacks, and for each one after an earlier release."""
+    unmatched = {name: options for name, options in actual.items() if name not in expected}
+    if "" not in expected or actual.get("") == expected[""]:
+        return expected
+    if "" in actual:
+        unmatched[""] = actual[""]
+    if not unmatched or set[str]().union(*unmatched.values()) != expected[""]:
+        return expected
+    return {name: options for name, options in expected.items() if name} | unmatched
+
+
 def _list_comparable_groups(
     role: DatabaseRole, actual: DatabaseRole, major_version: int
 ) -> set[str]:
@@ -83,7 +97,8 @@ async def restore_grantors(
                 continue  # An earlier agent sends no grants.
             if role.name in grantors and not any("ADMIN" in item for item in expected.values()):
                 expected.setdefault("", set()).add("ADMIN")  # Version 15 omits a creator's.
-            if expected != _select_options(actual, group, grantors):
+            current = _select_options(actual, group, grantors)
+            if (expected := _keep_lost_grantors(expected, current)) != current:
                 statements = _build_statements(actual, group, expected, server.major_version)
                 changes[group, role.name] = statements
     if not changes:

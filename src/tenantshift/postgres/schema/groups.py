@@ -38,25 +38,39 @@ WHERE NOT (m.rolsuper OR m.rolcreaterole OR starts_with(m.rolname, '{INTERNAL_RO
 """
 # From PostgreSQL 16, a role with CREATEROLE can grant itself only the groups that it administers.
 # An administrator may have provisioned the arriving tenant, unless it belongs to another one.
-_IS_OTHER_OWNER = f"""{_IS_VERSION_16} AND NOT m.rolsuper AND m.rolname <> ALL(%s::name[])
-    AND m.oid IN (
-        SELECT datdba FROM pg_database UNION ALL SELECT role_oid FROM tenantshift.departed_tenants
-        UNION ALL SELECT role_oid FROM tenantshift.deleted_logins)"""
+_IS_TENANT_OWNER = """m.oid IN (
+    SELECT datdba FROM pg_database JOIN tenantshift.databases ON name = datname
+    UNION ALL SELECT role_oid FROM tenantshift.departed_tenants
+    UNION ALL SELECT role_oid FROM tenantshift.deleted_logins)"""
+_IS_ADMINISTRATOR = "pg_has_role(m.oid, g.oid, 'MEMBER WITH ADMIN OPTION')"
+# to_jsonb reads the membership options that PostgreSQL 16 added.
+_HAS_INHERIT = "(to_jsonb(a) -> 'inherit_option')::bool"
+_HAS_SET = "(to_jsonb(a) -> 'set_option')::bool"
+_HAS_ACCESS = f"({_HAS_INHERIT} OR {_HAS_SET})"
+# Version 15 stores neither a creator's membership nor these options, so their absence there is no
+# revocation. The first parameter, and the second of the next query, is `unrestricted_names`.
 _ADDITIONAL_MANAGERS_QUERY = f"""
 SELECT g.rolname, m.rolname, {_REVOCATION}
-FROM pg_auth_members JOIN pg_authid g ON g.oid = roleid JOIN pg_authid m ON m.oid = member
+FROM pg_auth_members a JOIN pg_authid g ON g.oid = roleid JOIN pg_authid m ON m.oid = member,
+    LATERAL (SELECT m.rolname = ANY(%s::name[])) source(is_unrestricted)
 WHERE {_IS_VERSION_16} AND g.rolname = ANY(%s::name[]) AND m.rolcreaterole AND NOT m.rolsuper
-    AND CASE WHEN pg_has_role(m.oid, g.oid, 'MEMBER WITH ADMIN OPTION')
-        THEN {_IS_OTHER_OWNER} AND NOT {ROLE_USE_CONDITION.format("(g.oid)")}
+    AND CASE WHEN {_IS_ADMINISTRATOR}
+        THEN m.rolname <> ALL(%s::name[]) AND {_IS_TENANT_OWNER}
+            AND ({_HAS_ACCESS} OR NOT is_unrestricted)
+            AND NOT {ROLE_USE_CONDITION.format("(g.oid)")}
+        WHEN is_unrestricted AND NOT ({_HAS_INHERIT} = m.rolinherit AND {_HAS_SET}) THEN false
         ELSE m.rolname = ANY(%s::name[]) OR NOT {ROLE_USE_CONDITION.format("(g.oid)")} END
 """
 # A group with a common member is one group. Otherwise two customers may have chosen one name.
 _GROUP_MEMBERS_QUERY = f"""
 SELECT rolname, ARRAY(
-    SELECT m.rolname::text FROM pg_auth_members JOIN pg_authid m ON m.oid = member
+    SELECT m.rolname::text FROM pg_auth_members a JOIN pg_authid m ON m.oid = member
     WHERE roleid = g.oid
         AND NOT (m.rolsuper OR starts_with(m.rolname, '{INTERNAL_ROLE_PREFIX}'))
-        AND (NOT m.rolcreaterole OR {_IS_OTHER_OWNER}))
+        AND (NOT m.rolcreaterole OR {_IS_VERSION_16} AND m.rolname <> ALL(%s::name[]) AND CASE
+            WHEN m.rolname = ANY(%s::name[])
+            THEN {_HAS_ACCESS} AND ({_IS_TENANT_OWNER} OR NOT {_IS_ADMINISTRATOR})
+            ELSE {_HAS_ACCESS} OR {_IS_TENANT_OWNER} END))
 FROM pg_authid g WHERE rolname = ANY(%s::name[]) AND {ROLE_USE_CONDITION.format("(g.oid)")}
 """
 
@@ -83,7 +97,11 @@ async def refuse_additional_members(server: PostgresServer, required: DatabaseRo
     fixes = [statement for statement, is_outdated in rows if not is_outdated]
     memberships = {(group, role.name) for role in required.roles for group, _ in role.memberships}
     for group, member, statement in await server.fetch_rows(
-        _ADDITIONAL_MANAGERS_QUERY, required.privileged_names, names, [*names, *nonmembers]
+        _ADDITIONAL_MANAGERS_QUERY,
+        required.unrestricted_names,
+        required.privileged_names,
+        names,
+        [*names, *nonmembers],
     ):
         if (group, member) not in memberships:
             fixes.append(statement)
@@ -104,8 +122,8 @@ async def _refuse_name_collisions(server: PostgresServer, required: DatabaseRole
     groups = {role.name for role in required.roles if not role.can_log_in}
     names = [*groups.intersection(required.privileged_names)]
     names += members.keys() & required.unused_groups
-    known_names = [role.name for role in required.roles]
-    rows = await server.fetch_rows(_GROUP_MEMBERS_QUERY, known_names, names) if names else []
+    arguments = [role.name for role in required.roles], required.unrestricted_names, names
+    rows = await server.fetch_rows(_GROUP_MEMBERS_QUERY, *arguments) if names else []
     for group, actual in rows:
         if (actual or members[group]) and members[group].isdisjoint(actual):
             raise RefusedError(

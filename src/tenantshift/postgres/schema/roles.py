@@ -7,7 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tenantshift.postgres.access.role_uses import find_using_databases, list_inactive_databases
-from tenantshift.postgres.catalog_text import build_restoring_statements
+from tenantshift.postgres.catalog_text import build_restoring_statements, has_invalid_bytes
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.privileges import build_annotation_statements, build_set_clause
 from tenantshift.postgres.server import PostgresServer
@@ -169,6 +169,7 @@ _UNUSED_GROUPS_QUERY = f"""
 SELECT rolname FROM pg_authid g
 WHERE rolname = ANY(%s::name[]) AND NOT {ROLE_USE_CONDITION.format("(g.oid)")} ORDER BY 1
 """
+_MANAGERS_QUERY = "SELECT rolname FROM pg_authid WHERE rolcreaterole AND NOT rolsuper ORDER BY 1"
 _PUBLIC_GRANTS_QUERY = """
 SELECT concat(privilege_type, ' ON PARAMETER ', parname)
 FROM pg_parameter_acl, aclexplode(nullif(paracl, '{}')) WHERE grantee = 0 ORDER BY 1
@@ -213,6 +214,8 @@ class DatabaseRoles(Struct, frozen=True):
 
     Another tenant's group arrives with a common member, and then learns of no revocation.
     """
+    unrestricted_names: list[str] = []
+    """Before PostgreSQL 16, the roles with CREATEROLE, which can grant themselves any group."""
 
 
 async def read_database_roles(
@@ -235,12 +238,14 @@ async def read_database_roles(
         added := {r.name for r in roles if used_groups & dict(r.memberships).keys()} - used_groups
     ):
         used_groups |= added
+    managers = await server.fetch_column(_MANAGERS_QUERY) if server.major_version < 16 else []
     return DatabaseRoles(
         [_remove_password(role, role.name in disabled) for role in roles],
         privileged_names,
         await server.fetch_column(_PUBLIC_GRANTS_QUERY),
         unused_groups,
         foreign_groups={g: g in indirect_roles for g in unused_groups if g not in used_groups},
+        unrestricted_names=[name for name in managers if not has_invalid_bytes(name)],
     )
 
 
