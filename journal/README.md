@@ -273,6 +273,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [logins-6: Writes failed without `UPDATE` on the LSN sequence](logins-6-sequence-privilege.md)
 - [logins-7: A paused watchdog blocks PgBouncer](logins-7-paused-watchdog.md)
 - [A sequence that was ahead of the clock grew with every session](lsn-sequence-overflow.md)
+- [membership-1: A return replaced a correct grantor with the superuser](membership-1-replaced-grantor.md)
+- [membership-2: An administrator that owned a database blocked an upgrade from version 15](membership-2-administrator-owns-a-database.md)
+- [membership-3: Another customer's login with `CREATEROLE` read an arriving tenant](membership-3-member-with-createrole.md)
 - [mutation-1: The simulation stopped testing the ledger verdict](mutation-1-forgotten-handoff.md)
 - [nested-path: An index got wrong entries if one function set the path for another](nested-path-in-index-builds.md)
 - [operator-1: A conversion waited for a stopped PostgreSQL, and `status` reported nothing](operator-1-conversion-waits-silently.md)
