@@ -13,6 +13,7 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
+from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.polling import wait_until
 from tests.postgres.objects.comparison import describe_database, format_difference
 
@@ -169,7 +170,9 @@ class DatabasePair:
 
     def get_blocked_reason(self, target=TARGET):
         spec = {"kind": "move", "tenant": self.tenant, "target": target}
-        plan = self._cluster.create_admin_client().send_request("POST", "/v1/preview", spec)
+        # A dry run restores the schema, which has no time bound.
+        client = CheckerAdminClient(self._cluster.get_endpoints(), timeout_seconds=180)
+        plan = client.send_request("POST", "/v1/preview", spec)
         return plan.get("blocked_reason")
 
     def finish_move(self, operation_id):
