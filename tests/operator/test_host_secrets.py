@@ -1,5 +1,7 @@
 """`up` without a fleet file installs the secrets that were copied to its host."""
 
+import shutil
+
 import pytest
 
 from tenantshift.verification.cluster import CommandError
@@ -49,5 +51,8 @@ def test_installed_secrets_outlast_their_files(fleet, pattern):
     assert paths
     for path in paths:
         path.unlink()
+    fleet.run_json("a", "up")
+    assert get_admin_tokens(fleet) == expected
+    shutil.rmtree(fleet.directory / "vault")
     fleet.run_json("a", "up")
     assert get_admin_tokens(fleet) == expected
