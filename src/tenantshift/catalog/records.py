@@ -29,6 +29,10 @@ class RegionRecord(Record, frozen=True, kw_only=True):
     recovery_reason: str | None = None  # set while the catalog is rebuilt from the servers
     recovery_attempt_id: str | None = None  # only this attempt may write; new evidence clears it
     expected_server_count: int = 0  # as remembered by members; cleared when moves are resumed
+    expected_server_sets: tuple[tuple[int, int], ...] = ()
+    """Each distinct `server_count` and `server_digest` of members. Cleared with the count."""
+    removed_server_names: tuple[str, ...] = ()  # removed while `expected_server_count` was set
+    added_server_names: tuple[str, ...] = ()  # added meanwhile, and not restored from a member
     moves_paused_reason: str | None = None
     pruned_epoch: int = 0  # a recovery could not learn which epochs up to this one were issued
 

@@ -73,6 +73,9 @@ def add_server(
         transaction.delete(REMOVED_SERVERS[server.name])
     write_server(transaction, server)
     advance_server_versions(transaction, witnesses)
+    if (region := read_region(transaction)).expected_server_count:
+        names = tuple(sorted({*region.added_server_names, server.name}))
+        transaction.put(REGION, replace(region, added_server_names=names))
 
 
 def merge_labels(
@@ -125,6 +128,9 @@ def remove_server(
         removed = release_incarnation(transaction, removed)
     transaction.put(REMOVED_SERVERS[name], removed)
     transaction.delete_all([SERVERS[name], CAPACITIES[name]])
+    if (region := read_region(transaction)).expected_server_count:
+        names = tuple(sorted({*region.removed_server_names, name}))
+        transaction.put(REGION, replace(region, removed_server_names=names))
 
 
 def build_kept_copies_error(name: str) -> RefusedError:

@@ -24,6 +24,7 @@ from tenantshift.catalog.servers import (
     check_not_recovering,
 )
 from tenantshift.orchestrator.heartbeats import HeartbeatTable, get_heartbeat_timeout
+from tenantshift.orchestrator.server_digests import compute_server_digest, covers_expected_servers
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.membership import AssignmentReply, PostgresHosts, ServerAssignment
@@ -171,6 +172,7 @@ class FleetView:
         if server.is_lost:
             raise build_unknown_server_error(server.name)
         version = CatalogVersion(self.identity, server.version, self.boot_id)
+        may_lack_servers = self.region.expected_server_count > 0
         assignment = ServerAssignment(
             server=server.name,
             driver=server.driver,
@@ -184,6 +186,7 @@ class FleetView:
             kept_incarnation=server.kept_incarnation,
             first_identity=server.first_identity,
             server_count=self._server_count,
+            server_digest=0 if may_lack_servers else compute_server_digest(tuple(self.servers)),
             catalog=version if self.is_confirmed(server) else None,
         )
         return AssignmentReply(
@@ -201,11 +204,20 @@ class FleetView:
     def describe_absent_servers(self, region: RegionRecord) -> str | None:
         """Return None unless the last recovery lacked servers that the others remember."""
         # A server that was only added again has not yet shown which tenants it holds.
-        known_count = sum(server.confirmed_boot_id is not None for server in self.servers.values())
-        if known_count >= region.expected_server_count:
+        confirmed = {
+            name
+            for name, server in self.servers.items()
+            if server.confirmed_boot_id is not None and not server.is_lost
+        }
+        known = confirmed.difference(region.added_server_names)
+        if len(known) >= region.expected_server_count:
+            return None
+        removed = set(region.removed_server_names).difference(self.servers)
+        candidates = (confirmed - known).union(removed, filter(self.is_lost, self.servers))
+        if covers_expected_servers(region, known, candidates):
             return None
         return (
-            f"the catalog was rebuilt from {known_count} of {region.expected_server_count} "
+            f"the catalog was rebuilt from {len(known)} of {region.expected_server_count} "
             "servers; start the others, or give up their tenants with "
             "`tenantshift region resume --forget-absent-servers`"
         )

@@ -84,6 +84,7 @@ class ServerAssignment(Struct, frozen=True, kw_only=True):
     catalog: CatalogVersion | None = None
     """The version of the server's record. None while it is unconfirmed after a catalog restart."""
     server_count: int = 0  # of the region; tells an emptied catalog that it lacks a server
+    server_digest: int = 0  # of the names that `server_count` counts, or 0 if they are unknown
     erasure_identity: str | None = None  # of the catalog that ended `erasable_incarnation`
     kept_incarnation: int = 0
     """The last one before `erasable_incarnation` that may have ended with tenants."""

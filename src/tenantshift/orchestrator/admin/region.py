@@ -55,7 +55,13 @@ class RegionAdmin:
                 absence = self._core.fleet.describe_absent_servers(region)
                 if absence and not update.forget_absent_servers:
                     raise RefusedError(absence)
-                region = replace(region, expected_server_count=0)
+                region = replace(
+                    region,
+                    expected_server_count=0,
+                    expected_server_sets=(),
+                    removed_server_names=(),
+                    added_server_names=(),
+                )
             transaction.put(REGION, replace(region, moves_paused_reason=reason))
 
         await self._core.catalog.transact([REGION], write_pause)

@@ -81,8 +81,19 @@ def adopt_assignment(
     problem = "an older record" if known else "no record"
     begin_recovery(transaction, f"the catalog had {problem} of server {name}", new_identity)
     region = read_region(transaction)
-    if assignment.server_count > region.expected_server_count:
-        transaction.put(REGION, replace(region, expected_server_count=assignment.server_count))
+    count = max(assignment.server_count, region.expected_server_count)
+    server_sets = {
+        *region.expected_server_sets,
+        (assignment.server_count, assignment.server_digest),
+    }
+    updated = replace(
+        region,
+        expected_server_count=count,
+        expected_server_sets=tuple(sorted(server_sets)),
+        added_server_names=tuple(other for other in region.added_server_names if other != name),
+    )
+    if updated != region:
+        transaction.put(REGION, updated)
 
 
 def restore_server_record(transaction: RecordTransaction, server: ServerRecord) -> None:
