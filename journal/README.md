@@ -372,6 +372,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [record-6: A standby with an old or empty tablespace was promoted](record-6-old-tablespace-disk.md)
 - [recovered-1: A rebuild during a rolling restart split a stand-in replica group](recovered-1-mixed-replica-group.md)
 - [recovered-2: `supervise` could undo a `down` that exited 0](recovered-2-supervise-undoes-down.md)
+- [recovered-3: After a catalog loss, `declare-lost` did not end the other servers' outage](recovered-3-lost-server-stayed-expected.md)
 - [recovery-1: `declare-lost` activated a half-updated import](recovery-1-partial-import-revived.md)
 - [recovery-2: A disk from before a catalog rebuild overwrites the catalog](recovery-2-disk-before-recovery.md)
 - [recovery-3: removed last copy](recovery-3-removed-last-copy.md)
