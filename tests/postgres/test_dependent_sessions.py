@@ -34,8 +34,8 @@ def cluster(create_shared_cluster):
     return create_postgres_cluster(create_shared_cluster, app_server_count=0, postgres=postgres)
 
 
-def assert_tenant_moves(cluster, tenant, run_transaction, connection_count):
-    """Each worker repeats `run_transaction`, which inserts a note, and reconnects after errors."""
+def assert_tenant_moves(cluster, tenant, run_transaction, connection_count, count=WORKER_COUNT):
+    """`count` workers repeat `run_transaction`, which inserts a note, and reconnect on errors."""
     stopped, commits = threading.Event(), []
 
     def run_worker():
@@ -52,8 +52,8 @@ def assert_tenant_moves(cluster, tenant, run_transaction, connection_count):
             except psycopg.Error:
                 time.sleep(0.05)
 
-    with ThreadPoolExecutor(WORKER_COUNT) as pool:
-        workers = [pool.submit(run_worker) for _ in range(WORKER_COUNT)]
+    with ThreadPoolExecutor(count) as pool:
+        workers = [pool.submit(run_worker) for _ in range(count)]
         try:
             result = cluster.run_command("move", tenant, "--to=db-1")
         finally:
@@ -92,6 +92,19 @@ def test_sessions_finish_their_two_phase_commits_before_a_cutover(cluster):
                 replacement.execute(f"COMMIT PREPARED '{name}'")
 
     assert_tenant_moves(cluster, tenant, run_transaction, connection_count=1)
+
+
+@pytest.mark.extended
+def test_tenant_with_many_waiters_for_an_advisory_lock_moves(cluster):
+    """session-3"""
+    tenant = create_session_tenant(cluster)
+
+    def run_transaction(connection):
+        connection.execute(LOCK_QUERY)
+        time.sleep(0.01)
+        connection.execute("INSERT INTO note SELECT FROM pg_advisory_unlock(1)")
+
+    assert_tenant_moves(cluster, tenant, run_transaction, connection_count=1, count=18)
 
 
 def test_session_whose_pipeline_never_drains_prevents_no_move(cluster):

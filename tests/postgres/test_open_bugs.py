@@ -8,6 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from tenantshift.pgbouncer.instance.program import find_pgbouncer
+from tenantshift.verification.polling import wait_until
 from tests.postgres.replicated_server import COUNT_QUERY, create_server, execute_when_available
 from tests.postgres.support import (
     connect_to_server,
@@ -18,6 +20,7 @@ from tests.postgres.support import (
     get_standby_agent,
 )
 from tests.postgres.test_cancellation import cancel_unreplicated_commit, open_client
+from tests.postgres.test_pooled_clients import count_notes, create_tenant, send_batches
 from tests.postgres.test_reinstallation import create_unlogged_row
 
 
@@ -101,3 +104,35 @@ def test_commit_that_starts_as_its_cancel_request_is_delivered_stays_invisible(c
     ):
         row_count = fetch_value(reader, "SELECT count(*) FROM note")
     assert row_count == 0
+
+
+@pytest.mark.extended
+def test_cutover_does_not_commit_half_of_a_pipelined_batch(create_cluster, request):
+    is_affected = find_pgbouncer().version < (1, 21)
+    request.applymarker(pytest.mark.xfail(is_affected, reason="session-2", raises=AssertionError))
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
+    tenant, agent_log = create_tenant(cluster), cluster.get_primary("db-0").log_file
+    statement = b"INSERT INTO note DEFAULT VALUES"
+    with contextlib.closing(connect_to_tenant(cluster, tenant)) as client:
+        pgconn = client.pgconn
+        with cluster.pause_operation_at(
+            "server.before_freeze", "move", tenant, "--to=db-1"
+        ) as move:
+            send_batches(client, "SELECT pg_sleep(0.5)")
+            pgconn.send_query_params(statement, None)
+            pgconn.flush()
+            for _ in range(3):  # the rows, their end, and the reply to Sync
+                pgconn.get_result()
+            retry_count = agent_log.read_text().count("export_retrying")
+        wait_until(
+            lambda: (
+                cluster.get_tenants()[tenant]["server"] == "db-1"
+                or agent_log.read_text().count("export_retrying") > retry_count
+            ),
+            "the cutover ends or gives up",
+        )
+        pgconn.send_query_params(statement, None)
+        pgconn.pipeline_sync()
+        move.assert_ends_in("succeeded")
+        wait_until(lambda: count_notes(cluster, tenant), "the batch commits")
+    assert count_notes(cluster, tenant) == 2

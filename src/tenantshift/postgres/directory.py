@@ -35,7 +35,8 @@ JOIN tenantshift.databases USING (tenant, epoch) JOIN pg_database d ON datname =
 # Between two pipelined batches, a backend is idle without a wait event. A session that has
 # prepared a transaction must still resolve it, because the fence waits for that.
 _BUSY_BACKENDS_QUERY = r"""
-SELECT pid, wait_event IS NOT DISTINCT FROM 'ClientRead', coalesce(xact_start::text, '')
+SELECT pid, wait_event IS NOT DISTINCT FROM 'ClientRead', coalesce(xact_start::text, ''),
+    wait_event IS NOT DISTINCT FROM 'advisory'
 FROM pg_stat_activity
 WHERE pid = ANY(%s::int[]) AND state <> 'disabled' AND CASE
     WHEN state <> 'idle' OR wait_event IS NULL THEN true

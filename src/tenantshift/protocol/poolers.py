@@ -138,6 +138,7 @@ class ListIdleBackends(ServerRequest[list[int]], frozen=True):
 class BusyBackend(Struct, frozen=True):
     is_waiting_for_client: bool
     transaction_start: str  # only for comparisons
+    is_waiting_for_advisory_lock: bool = False
 
 
 class GetBusyBackends(ServerRequest[dict[int, BusyBackend]], frozen=True):

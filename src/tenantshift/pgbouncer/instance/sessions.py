@@ -129,7 +129,7 @@ class SessionCloser:
         """
         get_time = asyncio.get_running_loop().time
         first_starts: dict[int, str] = {}  # of each backend's transactions
-        idle_since: dict[int, float] = {}  # by process ID
+        idle_since: dict[int, float] = {}  # by process ID; a wait for an advisory lock counts
         idle_sample_count = 0
         while clients and idle_sample_count < 2:
             if get_time() > deadline:
@@ -142,15 +142,18 @@ class SessionCloser:
                 break
             except TenantshiftError:
                 busy = dict.fromkeys(clients, BusyBackend(True, ""))
+            # These stay stopped, so that none needs `MIN_IDLE_SECONDS` more once it has its lock.
+            waiters = {pid for pid, backend in busy.items() if backend.is_waiting_for_advisory_lock}
             for pid, backend in busy.items():
                 start = backend.transaction_start
                 is_first = first_starts.setdefault(pid, start) == start
                 # Otherwise the client stays stopped, so that its pipeline drains.
-                if is_first or backend.is_waiting_for_client:
+                if (is_first and pid not in waiters) or backend.is_waiting_for_client:
                     set_readability(clients[pid], True)
             now = get_time()
-            idle_since = {pid: idle_since.get(pid, now) for pid in clients.keys() - busy}
-            pids = [pid for pid, since in idle_since.items() if now - since > MIN_IDLE_SECONDS]
+            idle_pids = clients.keys() - busy
+            idle_since = {pid: idle_since.get(pid, now) for pid in idle_pids | waiters}
+            pids = [pid for pid in idle_pids if now - idle_since[pid] > MIN_IDLE_SECONDS]
             if busy and pids:
                 await self._end_blocking_sessions(request, clients, pids)
             idle_sample_count = 0 if busy else idle_sample_count + 1
