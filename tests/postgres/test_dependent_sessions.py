@@ -94,17 +94,28 @@ def test_sessions_finish_their_two_phase_commits_before_a_cutover(cluster):
     assert_tenant_moves(cluster, tenant, run_transaction, connection_count=1)
 
 
+def insert_note_under_lock(connection):
+    connection.execute(LOCK_QUERY)
+    time.sleep(0.01)
+    connection.execute("INSERT INTO note SELECT FROM pg_advisory_unlock(1)")
+
+
 @pytest.mark.extended
 def test_tenant_with_many_waiters_for_an_advisory_lock_moves(cluster):
     """session-3"""
-    tenant = create_session_tenant(cluster)
+    assert_tenant_moves(cluster, create_session_tenant(cluster), insert_note_under_lock, 1, 18)
 
-    def run_transaction(connection):
-        connection.execute(LOCK_QUERY)
-        time.sleep(0.01)
-        connection.execute("INSERT INTO note SELECT FROM pg_advisory_unlock(1)")
 
-    assert_tenant_moves(cluster, tenant, run_transaction, connection_count=1, count=18)
+@pytest.mark.extended
+@pytest.mark.xfail(reason="session-3", raises=AssertionError)
+def test_tenant_with_a_large_pool_of_lock_waiters_moves(create_cluster):
+    cluster = create_postgres_cluster(
+        create_cluster,
+        app_server_count=0,
+        pgbouncer={"parameters": {"default_pool_size": "100"}},
+        postgres={"parameters": {"max_connections": "200"}},
+    )
+    assert_tenant_moves(cluster, create_session_tenant(cluster), insert_note_under_lock, 1, 90)
 
 
 def test_session_whose_pipeline_never_drains_prevents_no_move(cluster):
