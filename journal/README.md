@@ -420,6 +420,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [sequence-5: A stale route to an erased server got an SQL error](sequence-5-stale-route-to-erased-server.md)
 - [sequence-6: `server reinstall` erased nothing or never ended after a catalog loss](sequence-6-reinstallation-after-a-catalog-loss.md)
 - [session-1: A cutover released an advisory lock while its holder's transaction ran](session-1-released-advisory-lock.md)
+- [session-2: A cutover commits half of a pipelined batch (open on PgBouncer 1.18)](session-2-half-of-a-pipelined-batch.md)
+- [session-3: A session-pooled tenant with many waiters for one advisory lock did not move](session-3-many-lock-waiters.md)
 - [docs 8, 10 and 24: Shared groups, address rules and one hash for each role name](shared-roles-and-address-rules.md)
 - [A silent PgBouncer holds every move of its shard](silent-pgbouncer.md)
 - [simulation-1: A member whose disk has space again stays out of sync](simulation-1-outdated-flush-failure.md)
