@@ -11,4 +11,4 @@ administrator, and counting it is [membership-2](membership-2-administrator-owns
 
 **Cost.** An administrator that is the only member of a shared group on the target must be one on the source too.
 
-**Test.** The last two tests in tests/postgres/access/test_administrators.py. The second is expected to fail.
+**Test.** The two `test_another_customers_*` tests in tests/postgres/access/test_administrators.py. The second is expected to fail.

@@ -4,6 +4,7 @@ import pytest
 
 from tests.postgres.access.tenants import SOURCE, TARGET, AdoptedTenant
 from tests.postgres.access.test_foreign_groups import grant_table
+from tests.postgres.access.test_grantors import OWNERS_GRANT, assert_owner_revokes_membership
 from tests.postgres.support import create_postgres_cluster
 
 VERSION_15 = "db-2"
@@ -98,3 +99,47 @@ def test_another_customers_group_creator_blocks_the_move(cluster, tenant):
     grant_table(tenant, group)
 
     tenant.assert_move_is_refused("rename the group")
+
+
+def test_membership_option_that_version_15_lacks_is_refused_by_name(tenant):
+    """membership-4."""
+    tenant.execute(SOURCE, "CREATE ROLE {0}_readers")
+    tenant.execute(SOURCE, "GRANT {0}_readers TO {0} WITH ADMIN true, INHERIT false, SET false")
+    tenant.assert_move_is_refused("INHERIT false, SET false needs PostgreSQL 16", VERSION_15)
+    tenant.execute(SOURCE, "GRANT {0}_readers TO {0} WITH INHERIT true, SET true")
+    tenant.move(VERSION_15)
+
+
+def test_existing_login_keeps_its_grantor_in_a_new_member_of_a_shared_group(tenant):
+    """membership-4."""
+    for server in (SOURCE, TARGET):
+        tenant.execute(
+            server,
+            "CREATE ROLE {0}_shared; CREATE ROLE {0}_user",
+            "CREATE DATABASE {0}_operations",
+            "GRANT CONNECT ON DATABASE {0}_operations TO {0}_shared",
+        )
+    tenant.execute(SOURCE, "CREATE ROLE {0}_readers IN ROLE {0}_shared ADMIN {0}", OWNERS_GRANT)
+    grant_table(tenant, f"{tenant.name}_readers")
+    tenant.move()
+    assert_owner_revokes_membership(tenant, TARGET)
+
+
+@pytest.mark.parametrize("is_carried", [False, True])
+def test_advised_revocation_succeeds_despite_dependent_grants(tenant, is_carried):
+    """membership-4."""
+    tenant.execute(
+        SOURCE,
+        "CREATE ROLE {0}_readers; CREATE ROLE {0}_user IN ROLE {0}_readers",
+        "CREATE ROLE {0}_deputy" + " IN ROLE {0}" * is_carried,
+        "GRANT {0}_readers TO {0}_deputy WITH ADMIN OPTION",
+        "GRANT {0}_readers TO {0}_user GRANTED BY {0}_deputy",
+    )
+    grant_table(tenant, f"{tenant.name}_readers")
+    tenant.move()
+    tenant.execute(TARGET, "REVOKE {0}_readers FROM {0}_deputy CASCADE")
+
+    tenant.assert_move_is_refused("REVOKE", SOURCE)
+    error = tenant.get_move_error()
+    tenant.execute(SOURCE, error[error.index("REVOKE") :])
+    tenant.move(SOURCE)

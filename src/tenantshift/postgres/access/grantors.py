@@ -105,7 +105,7 @@ async def restore_grantors(
         return
     shared = await find_using_databases(server, groups, await list_inactive_databases(server))
     for (group, member), statements in changes.items():
-        if group not in shared or member in created_names:
+        if group not in shared or group in created_names or member in created_names:
             await _try_statements(server, statements)
 
 

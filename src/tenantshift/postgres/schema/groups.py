@@ -14,7 +14,10 @@ from tenantshift.protocol.postgres import RoleKind
 # From PostgreSQL 16, a superuser's plain REVOKE removes only the bootstrap superuser's grant.
 _IS_VERSION_16 = "current_setting('server_version_num')::int >= 160000"
 _REVOCATION = f"""format('REVOKE %%I FROM %%I', g.rolname, m.rolname) || CASE
-    WHEN grantor <> 10 AND {_IS_VERSION_16} THEN ' GRANTED BY ' || grantor::regrole ELSE '' END"""
+    WHEN grantor <> 10 AND {_IS_VERSION_16} THEN ' GRANTED BY ' || grantor::regrole ELSE '' END
+    || CASE WHEN {_IS_VERSION_16} AND EXISTS (
+        SELECT FROM pg_auth_members d WHERE (d.roleid, d.grantor) = (g.oid, m.oid))
+    THEN ' CASCADE' ELSE '' END"""
 # Uncarried members of a privileged role, and uncarried groups of a carried one.
 # `DatabaseRole.find_conflict` reports the groups with server-wide rights.
 # A group that another database already uses is shared, and has other tenants' members too, but not
@@ -109,7 +112,7 @@ async def refuse_additional_members(server: PostgresServer, required: DatabaseRo
         raise RefusedError(
             f"on the target, other roles would have access: run {'; '.join(fixes[:10])}"
         )
-    return [f"{statement} CASCADE" for statement, _ in rows]
+    return [statement.removesuffix(" CASCADE") + " CASCADE" for statement, _ in rows]
 
 
 async def _refuse_name_collisions(server: PostgresServer, required: DatabaseRoles) -> None:

@@ -425,6 +425,11 @@ def _plan_grants(
         if actual is None or group in missing_names:
             is_supported = major_version >= 16 or options in ("", "ADMIN OPTION")
             is_optional = not role.kind.is_created
+            if not (is_optional or is_supported):
+                raise RefusedError(
+                    f"{grant} needs PostgreSQL 16 or later: on the source, revoke that "
+                    "membership or give it the default INHERIT and SET options"
+                )
             if not is_optional or (is_supported and actual and "CREATEROLE" in actual.attributes):
                 grants.append(grant)
         elif is_compared:
@@ -433,11 +438,12 @@ def _plan_grants(
         for group in sorted(dict(actual.memberships).keys() - dict(role.memberships)):
             if foreign_groups.get(group) is False:
                 continue
-            grantors = [g.grantor for g in actual.grants if g.group == group]
-            fix = "; ".join(
-                build_revocation(group, role.name, grantor)
-                for grantor in (grantors if major_version >= 16 else [""])
-            )
+            revocations = [
+                build_revocation(group, role.name, g.grantor) + " CASCADE" * ("ADMIN" in g.options)
+                for g in actual.grants
+                if g.group == group and major_version >= 16
+            ]
+            fix = "; ".join(revocations) or build_revocation(group, role.name, "")
             raise RefusedError(f"role {name} has an additional membership on the target: {fix}")
     return grants
 
