@@ -277,6 +277,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [membership-1: A return replaced a correct grantor with the superuser](membership-1-replaced-grantor.md)
 - [membership-2: An administrator that owned a database blocked an upgrade from version 15](membership-2-administrator-owns-a-database.md)
 - [membership-3: Another customer's login with `CREATEROLE` read an arriving tenant](membership-3-member-with-createrole.md)
+- [membership-4: A lost grantor in a nested group, and two unhelpful errors](membership-4-smaller-cases.md)
 - [mutation-1: The simulation stopped testing the ledger verdict](mutation-1-forgotten-handoff.md)
 - [nested-path: An index got wrong entries if one function set the path for another](nested-path-in-index-builds.md)
 - [operator-1: A conversion waited for a stopped PostgreSQL, and `status` reported nothing](operator-1-conversion-waits-silently.md)
