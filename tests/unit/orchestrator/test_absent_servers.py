@@ -8,8 +8,14 @@ from tenantshift.orchestrator.recovery import backup
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.recovery import ServerBackup
+from tests.simulation.checker import ViolationError
 from tests.unit.orchestrator.region import simulate
 from tests.unit.orchestrator.test_recovery import declare_lost
+
+COUNTS_WRONG_SERVER = pytest.mark.xfail(
+    reason="recovered-3", strict=True, raises=pytest.fail.Exception
+)
+HAS_NO_MATCHING_DIGEST = pytest.mark.xfail(reason="recovered-3", strict=True, raises=ViolationError)
 
 
 async def restore_backup(region, page):
@@ -76,17 +82,20 @@ async def test_lost_server_is_not_counted_for_an_unknown_server(region):
     await region.write_value()
 
 
+@pytest.mark.parametrize("is_added_first", [False, pytest.param(True, marks=COUNTS_WRONG_SERVER)])
 @simulate
-async def test_added_server_is_not_counted_for_an_unknown_server(region):
+async def test_added_server_is_not_counted_for_an_unknown_server(region, is_added_first):
     await region.call("tenants.delete_tenant", "t1")
     await region.wait_for("servers.remove_server", "db-1")
     region.kill("db-1")
     region.get_nodes("db-1")[0].replace_disk(None)
-    await lose_catalog(region, "db-1", "db-2")
+    await lose_catalog(region, "db-1", "db-2", *["db-0"] * is_added_first)
 
     await region.call("servers.add_server", region.fleet.servers[1])
     region.start("db-1")
     await region.wait_for_server("db-1", healthy=True)
+    if is_added_first:
+        region.start("db-0")
 
     await check_catalog_incomplete(region)
     region.start("db-2")
@@ -124,3 +133,40 @@ async def test_server_that_was_removed_before_the_catalog_loss(region, is_db_0_d
     await asyncio.sleep(20)
     await region.write_value()
     await region.wait_for_recovery()
+
+
+@COUNTS_WRONG_SERVER
+@simulate
+async def test_empty_namesake_is_not_counted_for_an_absent_server(region):
+    await lose_catalog(region, "db-2")
+    region.get_nodes("db-2")[0].replace_disk(None)
+
+    await region.call("servers.add_server", region.fleet.servers[2])
+    region.start("db-2")
+
+    await check_catalog_incomplete(region)
+
+
+@HAS_NO_MATCHING_DIGEST
+@simulate
+async def test_removal_that_a_server_missed_needs_no_backup(region):
+    await region.call("tenants.delete_tenant", "t2")
+    await asyncio.sleep(5)
+    region.kill("db-0")
+    await region.wait_for("servers.remove_server", "db-2")
+
+    await lose_catalog(region, "db-2")
+
+    await region.write_value()
+
+
+@HAS_NO_MATCHING_DIGEST
+@simulate
+async def test_declared_loss_completes_a_catalog_that_was_lost_twice(region):
+    page = await region.call_with_core(backup.read_backup_page, None)
+    for _ in range(2):
+        await lose_catalog(region, "db-2", page=page)
+
+    await declare_lost(region, "db-2")
+
+    await region.write_value()
