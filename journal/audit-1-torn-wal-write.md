@@ -12,6 +12,7 @@ them have kept running to be sure of every commit. Otherwise it is still cloned,
 
 **Cost.** In that last case, a record that was really damaged after the stored position is taken for the end of the WAL, and the new primary can have
 uncommitted changes. That position is not synced, so a power loss can make it older than half a second.
+[torn-1](torn-1-torn-primary-is-never-cloned.md) and [torn-2](torn-2-damage-passes-for-a-torn-write.md) narrowed this fix.
 
 **Test.** tests/postgres/test_torn_wal.py, tests/unit/postgres/test_witness_rules.py and
 `test_invalid_record_may_be_torn_only_after_the_stored_flush_position` in tests/postgres/test_wal_damage.py.

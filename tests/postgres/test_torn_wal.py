@@ -6,6 +6,7 @@ import pytest
 
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.wal_positions import parse_lsn
+from tenantshift.verification.polling import wait_until
 from tests.postgres.patroni import expire_leader_lock
 from tests.postgres.replicated_server import (
     assert_instances_have_rows,
@@ -14,8 +15,9 @@ from tests.postgres.replicated_server import (
     create_tenant,
     get_instances,
     insert_row,
+    watch_log,
 )
-from tests.postgres.support import connect_to_instance
+from tests.postgres.support import connect_to_instance, fetch_value, is_primary_instance
 
 SECTOR_BYTES = 512
 MARKER = "<torn>"
@@ -25,8 +27,11 @@ def crash_during_wal_write(cluster, primary):
     """One sector of an unacknowledged record is missing, and the later pages are written."""
     query = "SELECT pg_walfile_name(lsn), lsn::text FROM pg_current_wal_flush_lsn() lsn"
     with connect_to_instance(cluster, primary) as connection:
-        name, lsn = connection.execute(query).fetchone()
         connection.execute("SET synchronous_commit = local")
+        # The stored position must be in the last segment, and not at the start of a page.
+        connection.execute("SELECT pg_switch_wal()")
+        connection.execute("SELECT pg_logical_emit_message(true, '', '')")
+        name, lsn = connection.execute(query).fetchone()
         connection.execute(f"SELECT pg_logical_emit_message(true, '', repeat('{MARKER}', 4000))")
     crash_instances(primary)
     files = DataFiles(primary.data_directory)
@@ -61,3 +66,28 @@ def test_primary_with_a_torn_write_supplies_the_commit_that_a_bad_disk_lost(
         instance.start()
 
     assert_instances_have_rows(cluster, tenant, 1)
+
+
+def test_primary_with_a_torn_write_is_cloned_while_the_other_standby_is_absent(create_cluster):
+    cluster = create_server(create_cluster)
+    tenant = create_tenant(cluster)
+    primary, candidate, absent = get_instances(cluster)
+    crash_instances(absent)
+    insert_row(cluster, tenant)
+    crash_instances(candidate)
+    crash_during_wal_write(cluster, primary)
+    expire_leader_lock(cluster, primary)
+    read_candidate_log, read_primary_log = watch_log(candidate), watch_log(primary)
+    candidate.start()
+    wait_until(lambda: "force-promotion" in read_candidate_log(), "the log names the override")
+    primary.start()
+    wait_until(lambda: "wal_is_damaged" in read_primary_log(), f"{primary} has read its WAL")
+
+    (candidate.data_directory / "force-promotion").touch()
+
+    wait_until(lambda: is_primary_instance(cluster, candidate), f"{candidate} is promoted")
+    with connect_to_instance(cluster, candidate) as connection:
+        query = "SELECT count(*) FROM pg_stat_replication WHERE sync_state IN ('quorum', 'sync')"
+        wait_until(lambda: fetch_value(connection, query), f"{primary} is a synchronous standby")
+    insert_row(cluster, tenant)
+    assert_instances_have_rows(cluster, tenant, 2)

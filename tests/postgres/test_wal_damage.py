@@ -126,9 +126,23 @@ def test_invalid_record_may_be_torn_only_after_the_stored_flush_position(crashed
     _, intact_lsn = find_valid_wal_end(files, programs, control)
     flip_wal_bit(instance, "<marker>")
 
-    timeline, lsn = find_torn_wal_end(files, programs, control)
+    timeline, lsn = find_valid_wal_end(files, programs, control)
     assert offset <= lsn % segment.stat().st_size and lsn < intact_lsn
     files.store_flush_position(timeline, lsn)
     assert find_torn_wal_end(files, programs, control) == (timeline, lsn)
     files.store_flush_position(timeline, intact_lsn)
     assert find_torn_wal_end(files, programs, control) is None
+
+
+def test_invalid_record_is_damage_without_a_recent_flush_position(crashed_primary):
+    instance, segment, _ = crashed_primary
+    files, programs = DataFiles(instance.data_directory), find_server_directory(MAJOR_VERSION)
+    control = read_control_fields(instance.pgdata, programs)
+    flip_wal_bit(instance, "<marker>")
+    timeline, lsn = find_valid_wal_end(files, programs, control)
+    segment_lsn = lsn - lsn % segment.stat().st_size
+
+    assert find_torn_wal_end(files, programs, control) is None
+    for flush_lsn in (segment_lsn + 8192, segment_lsn - 8):  # page-aligned, and old
+        files.store_flush_position(timeline, flush_lsn)
+        assert find_torn_wal_end(files, programs, control) is None, f"{flush_lsn=}"

@@ -305,8 +305,11 @@ class PatroniReplica:
 
     async def _check_failed_starts(self, source: InstanceAddress, peers: PeerStatuses) -> bool:
         """The cause may be outside the data directory, so every other instance must be ready."""
-        if self._guard.torn_wal_end and not self._guard.check_follower(source.sql_address, peers):
-            return False
+        if self._guard.torn_wal_end:
+            if len(peers) < len(self._settings.list_peers()):
+                self._guard.awaits_follower = False  # It may be the only possible follower.
+            elif not self._guard.check_follower(source.sql_address, peers):
+                return False
         ready_count = sum(peer.is_ready for peer in peers.values())
         if not self._guard.is_damaged:
             is_failing = self._guard.start_count > MAX_START_COUNT

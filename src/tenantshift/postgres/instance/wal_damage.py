@@ -70,13 +70,18 @@ def find_wal_damage(files: DataFiles, programs: Path, control: dict[str, str]) -
 def find_torn_wal_end(
     files: DataFiles, programs: Path, control: dict[str, str]
 ) -> tuple[int, int] | None:
-    """Return the end of the valid WAL, unless an invalid record is known to have been flushed.
+    """Return the end of the valid WAL, if it reaches a recent stored flush position.
 
     A power loss keeps any subset of the sectors that were not flushed. The disk is then intact.
+    A position before the checkpoint's start or the last segment is older than a later flush.
     """
+    _, start_lsn, last_page_lsn = find_wal_range(files, control)
+    segment_size = int(control["Bytes per WAL segment"])
+    min_flush_lsn = max(start_lsn, last_page_lsn - last_page_lsn % segment_size)
     timeline, lsn = find_valid_wal_end(files, programs, control)
     has_checkpoint = lsn > parse_lsn(control["Latest checkpoint location"])
-    is_torn = has_checkpoint and lsn >= _read_flushed_record_end(files, control, timeline)
+    flush_lsn = _read_flushed_record_end(files, control, timeline)
+    is_torn = has_checkpoint and min_flush_lsn <= flush_lsn <= lsn
     return (timeline, lsn) if is_torn else None
 
 
