@@ -26,6 +26,10 @@ LOCK_QUERY = "SELECT pg_advisory_lock(1)"
 WAITERS_QUERY = """
 SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory'
 """
+LOCK_HOLDER_STAYS = [
+    pytest.mark.extended,
+    pytest.mark.xfail(reason="session-1: a lock's holder is not ended", raises=AssertionError),
+]
 
 
 @pytest.fixture(scope="module")
@@ -64,7 +68,11 @@ def assert_tenant_moves(cluster, tenant, run_transaction, connection_count, coun
     assert count_notes(cluster, tenant) == len(commits)
 
 
-def test_tenant_whose_transactions_use_two_sessions_moves(cluster):
+@pytest.mark.parametrize(
+    "query",
+    ["SELECT", pytest.param("SELECT pg_advisory_lock_shared(1)", marks=LOCK_HOLDER_STAYS)],
+)
+def test_tenant_whose_transactions_use_two_sessions_moves(cluster, query):
     """pooler-1"""
     tenant = create_session_tenant(cluster)
 
@@ -72,7 +80,7 @@ def test_tenant_whose_transactions_use_two_sessions_moves(cluster):
         with first.transaction():
             first.execute("INSERT INTO note DEFAULT VALUES")
             time.sleep(random.uniform(0.005, 0.03))
-            second.execute("SELECT")
+            second.execute(query)
 
     assert_tenant_moves(cluster, tenant, run_transaction, connection_count=2)
 
