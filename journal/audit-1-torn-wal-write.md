@@ -15,4 +15,4 @@ uncommitted changes. That position is not synced, so a power loss can make it ol
 [torn-1](torn-1-torn-primary-is-never-cloned.md) and [torn-2](torn-2-damage-passes-for-a-torn-write.md) narrowed this fix.
 
 **Test.** tests/postgres/test_torn_wal.py, tests/unit/postgres/test_witness_rules.py and
-`test_invalid_record_may_be_torn_only_after_the_stored_flush_position` in tests/postgres/test_wal_damage.py.
+`test_invalid_record_may_be_torn_only_after_the_stored_flush_position` in tests/postgres/test_wal_damage.py. The remainder is an expected failure in tests/postgres/test_open_bugs.py.

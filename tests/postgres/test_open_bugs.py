@@ -9,7 +9,9 @@ import psycopg
 import pytest
 
 from tenantshift.pgbouncer.instance.program import find_pgbouncer
+from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.verification.polling import wait_until
+from tests.postgres import test_torn_wal
 from tests.postgres.replicated_server import COUNT_QUERY, create_server, execute_when_available
 from tests.postgres.support import (
     connect_to_server,
@@ -136,3 +138,17 @@ def test_cutover_does_not_commit_half_of_a_pipelined_batch(create_cluster, reque
         move.assert_ends_in("succeeded")
         wait_until(lambda: count_notes(cluster, tenant), "the batch commits")
     assert count_notes(cluster, tenant) == 2
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="audit-1", raises=AssertionError)
+def test_torn_write_after_a_page_aligned_flush_loses_no_commit(create_cluster, monkeypatch):
+    store_flush_position = DataFiles.store_flush_position
+    monkeypatch.setattr(
+        DataFiles,
+        "store_flush_position",
+        lambda files, timeline, lsn: store_flush_position(files, timeline, lsn - lsn % 8192),
+    )
+    test_torn_wal.test_primary_with_a_torn_write_supplies_the_commit_that_a_bad_disk_lost(
+        create_cluster, "old"
+    )
