@@ -91,3 +91,27 @@ def test_primary_with_a_torn_write_is_cloned_while_the_other_standby_is_absent(c
         wait_until(lambda: fetch_value(connection, query), f"{primary} is a synchronous standby")
     insert_row(cluster, tenant)
     assert_instances_have_rows(cluster, tenant, 2)
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="audit-1", strict=True, raises=AssertionError)
+def test_torn_write_without_a_stored_flush_position_loses_no_commit(create_cluster):
+    cluster = create_server(create_cluster)
+    tenant = create_tenant(cluster)
+    instances = primary, synchronous, lagging = get_instances(cluster)
+    snapshot = synchronous.snapshot_disk()
+    crash_instances(lagging)
+    insert_row(cluster, tenant)
+    crash_instances(synchronous)
+    crash_during_wal_write(cluster, primary)
+    (primary.data_directory / "flushed-wal").unlink()
+    expire_leader_lock(cluster, primary)
+    synchronous.restore_disk(snapshot)
+
+    for instance in instances:
+        instance.start()
+
+    (promoted,) = wait_until(
+        lambda: [item for item in instances if is_primary_instance(cluster, item)], "a promotion"
+    )
+    assert promoted == primary, f"{promoted} lacks the commit"
