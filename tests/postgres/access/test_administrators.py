@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenantshift.verification.cluster import CommandError
 from tests.postgres.access.tenants import SOURCE, TARGET, AdoptedTenant
 from tests.postgres.access.test_foreign_groups import grant_table
 from tests.postgres.access.test_grantors import OWNERS_GRANT, assert_owner_revokes_membership
@@ -142,4 +143,19 @@ def test_advised_revocation_succeeds_despite_dependent_grants(tenant, is_carried
     tenant.assert_move_is_refused("REVOKE", SOURCE)
     error = tenant.get_move_error()
     tenant.execute(SOURCE, error[error.index("REVOKE") :])
+    tenant.move(SOURCE)
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="closing-1", raises=CommandError, strict=True)
+def test_self_granted_creator_of_a_shared_group_does_not_block_the_return(cluster, tenant):
+    other, group = AdoptedTenant(cluster, SOURCE), f"{tenant.name}_readers"
+    tenant.execute(
+        SOURCE,
+        "CREATE ROLE {0}_manager LOGIN CREATEROLE; SET ROLE {0}_manager",
+        f"SET createrole_self_grant = 'set, inherit'; CREATE ROLE {group}",
+    )
+    for customer in (tenant, other):
+        grant_table(customer, group, SOURCE)
+    tenant.move()
     tenant.move(SOURCE)
