@@ -435,6 +435,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A failed writeback is invisible before Linux 5.8](syncfs-on-old-kernels.md)
 - [torn-1: After `force-promotion`, a torn former primary was never cloned](torn-1-torn-primary-is-never-cloned.md)
 - [torn-2: Damage far before the stored flush position passed for a torn write](torn-2-damage-passes-for-a-torn-write.md)
+- [torn-3: After a power loss, WAL damage passed for a torn write](torn-3-unsynced-flush-position.md)
 - [trace-1: A majority waits, and `status` does not say why](trace-1-unnamed-absent-member.md)
 - [trace-2: A library block succeeded although nothing was committed](trace-2-block-succeeds-without-commit.md)
 - [trace-3: A postmaster admits no session after SIGTERM or SIGSTOP](trace-3-postmaster-admits-no-session.md)

@@ -9,7 +9,7 @@ for 0, so any damage since the checkpoint was after it.
 **Fix.** A torn write needs evidence: a stored position that is not at a page's start, and not before the checkpoint's start or the last
 written segment. Without it, the WAL counts as damaged.
 
-**Cost.** Without such a position, audit-1 remains: a torn write counts as the one bad disk. The position is not synced, so after a power loss
-it can be old but in the last segment. Damage after it then still passes for a torn write. A sync was not tried: a slow disk would block the supervisor's monitor.
+**Cost.** Without such a position, audit-1 remains: a torn write counts as the one bad disk. The position was not synced, which became
+[torn-3](torn-3-unsynced-flush-position.md).
 
 **Test.** `test_invalid_record_is_damage_without_a_recent_flush_position` in tests/postgres/test_wal_damage.py.

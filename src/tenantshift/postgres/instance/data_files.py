@@ -57,7 +57,7 @@ class DataFiles:
             sync_directory(self._source_file.parent)
 
     def store_flush_position(self, timeline: int, lsn: int) -> None:
-        """It is not synced, because an older or missing position is also a lower bound."""
+        """Does not wait for the disk. An older or missing position is also a lower bound."""
         text = f"{self.read_system_identifier()} {timeline} {lsn}".ljust(63) + "\n"
         flags = os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW
         with (
@@ -65,6 +65,11 @@ class DataFiles:
             open(os.open(self._flush_file, flags, 0o600), "w") as file,
         ):
             file.write(text)
+
+    def sync_flush_position(self) -> None:
+        """Otherwise damage after an old position passes for a torn write after a power loss."""
+        with contextlib.suppress(OSError), self._flush_file.open("rb") as file:
+            os.fdatasync(file)
 
     def read_flush_lsn(self, timeline: int) -> int:
         """Return an LSN that this instance has flushed as the primary of `timeline`, or 0."""

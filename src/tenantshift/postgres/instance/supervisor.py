@@ -88,6 +88,7 @@ class Supervisor:
         self._admission = AdmissionFile(directory.path, self._wal_reader)
         self._watchdog = PostmasterWatchdog(self._pgdata)
         self._disk_probe = DiskProbe(directory.path)
+        self._has_new_flush_position = asyncio.Event()
         self._disk_watchdog = DiskWatchdog(
             settings, self._disk_probe, self._wal_reader, self._probe_peers, self._restart_instance
         )
@@ -350,11 +351,19 @@ class Supervisor:
     @contextlib.asynccontextmanager
     async def _run_monitor(self, replica: PatroniReplica | None) -> AsyncIterator[None]:
         task = asyncio.create_task(self._monitor_instance(replica))
+        sync_task = asyncio.create_task(self._sync_flush_positions())
         try:
             yield
         finally:
-            await cancel_tasks(task)
+            await cancel_tasks(task, sync_task)
             self._wal_reader.close()
+
+    async def _sync_flush_positions(self) -> None:
+        """This is its own task, so that a slow disk does not delay the monitor."""
+        while True:
+            await self._has_new_flush_position.wait()
+            self._has_new_flush_position.clear()
+            await asyncio.to_thread(self._files.sync_flush_position)
 
     async def _monitor_instance(self, replica: PatroniReplica | None) -> None:
         while True:
@@ -374,6 +383,7 @@ class Supervisor:
     async def _repair_instance(self, replica: PatroniReplica, status: InstanceStatus) -> None:
         if status.wal and status.wal.is_primary:
             await asyncio.to_thread(self._files.store_flush_position, *status.wal.position)
+            self._has_new_flush_position.set()
         peers = {} if status.is_ready and not status.may_be_primary else await self._probe_peers()
         if status.is_only_copy and any(peer.system_identifier for peer in peers.values()):
             self._files.only_copy_marker.unlink(missing_ok=True)

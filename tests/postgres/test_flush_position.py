@@ -1,0 +1,48 @@
+"""A primary's stored flush position outlasts a power loss."""
+
+import contextlib
+import re
+
+import pytest
+
+from tenantshift.postgres.instance.wal_positions import parse_lsn
+from tenantshift.verification.polling import wait_until
+from tests.postgres.support import connect_to_server, create_postgres_cluster, fetch_value
+from tests.support.mounts import mount_file_system, run_program
+
+WRITEBACK_SECONDS = 30
+"""After this long, Linux also writes a page that nobody has synced."""
+
+
+@pytest.mark.extended
+def test_flush_position_reaches_the_device(create_cluster):
+    cluster = create_postgres_cluster(
+        create_cluster, 1, {"replica_count": 2}, app_server_count=0, start=False
+    )
+    images = [cluster.directory / f"db-0-postgres-{index}.img" for index in range(2)]
+    with contextlib.ExitStack() as cleanup:
+        for image in images:
+            run_program("mkfs.ext4", "-q", image, "400M")
+            directory = cluster.state_directory / "data" / image.stem
+            cleanup.enter_context(mount_file_system(directory, "--options=loop", image))
+            (directory / "lost+found").rmdir()
+        cleanup.callback(cluster.stop)
+        cluster.start()
+        with connect_to_server(cluster, "db-0") as connection:
+            identifier = fetch_value(
+                connection, "SELECT system_identifier FROM pg_control_system()"
+            )
+            for _ in range(3):  # Three cannot all coincide with the kernel's writeback.
+                query = "SELECT pg_logical_emit_message(true, '', '')::text"
+                lsn = parse_lsn(fetch_value(connection, query))
+                wait_until(
+                    lambda lsn=lsn: read_stored_lsn(images, identifier) >= lsn,
+                    "the position is on the device",
+                    timeout_seconds=WRITEBACK_SECONDS / 3,
+                )
+
+
+def read_stored_lsn(images, system_identifier):
+    pattern = re.compile(rb"%d \d+ (\d+) +\n" % system_identifier)
+    lsns = (int(lsn) for image in images for lsn in pattern.findall(image.read_bytes()))
+    return max(lsns, default=0)
