@@ -7,6 +7,6 @@ was not served, and a password rotation left PostgreSQL down.
 
 **Fix.** It records that directory, and every `up` installs from it if its files have changed. After an upgrade, that needs one `up FLEET.toml`. No cost.
 
-**Failed attempt.** Installing at every `up`. A tester saw that this reverted a later `role password`, and failed once the files were removed.
+**Failed attempt.** Installing at every `up`. A tester saw that this reverted a later `role password`, and failed once the files were removed. A digest of only two files then missed a key that was copied last.
 
 **Test.** tests/operator/test_host_secrets.py.

@@ -56,3 +56,11 @@ def test_installed_secrets_outlast_their_files(fleet, pattern):
     shutil.rmtree(fleet.directory / "vault")
     fleet.run_json("a", "up")
     assert get_admin_tokens(fleet) == expected
+
+
+def test_key_that_is_copied_last_is_installed(fleet):
+    key_file = fleet.directory / "vault/hosts/a/key.pem"
+    expected = key_file.read_bytes() + b"\n"
+    key_file.write_bytes(expected)
+    fleet.run_json("a", "up")
+    assert (fleet.directory / "host-a/tls/key.pem").read_bytes() == expected

@@ -15,7 +15,7 @@ from tenantshift.launcher.postgres import check_poolers_stay
 from tenantshift.launcher.processes import stop_named_processes
 from tenantshift.launcher.state import StateDirectory, read_json_file
 from tenantshift.protocol.errors import InvalidRequestError
-from tenantshift.runtime.tls import CERTIFICATE_FILE_NAME
+from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
 _IMMUTABLE_SERVER_KEYS = ("driver", "region", "replica_count")
 
@@ -68,7 +68,12 @@ def _compute_secrets_digest(directory: Path, host: str) -> str | None:
     """Return None if the files are unreadable. They may be removed once they are installed."""
     host_directory = directory / secret_files.HOSTS_DIRECTORY_NAME / host
     with contextlib.suppress(OSError):
-        names = (secret_files.CREDENTIALS_FILE_NAME, CERTIFICATE_FILE_NAME)
+        names = (
+            secret_files.CREDENTIALS_FILE_NAME,
+            CA_FILE_NAME,
+            CERTIFICATE_FILE_NAME,
+            KEY_FILE_NAME,
+        )
         return "".join(_compute_digest(host_directory / name) for name in names)
     return None
 
