@@ -163,6 +163,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [clients-15](clients-15-conditional-delete.md)
 - [clients-16: A fragmented request exceeds the header limit](clients-16-fragmented-request.md)
 - [closing-1: A tenant cannot return to a shared group whose only member is its creator](closing-1-self-granted-creator.md)
+- [closing-2: A cutover releases a job's advisory lock while its transaction waits for a second one](closing-2-second-advisory-lock.md)
 - [connector-1: A conditional PUT overwrote a concurrent SQL change](connector-1-conditional-put.md)
 - [connector-2: A GET answered 404 during a table's rewrite](connector-2-read-during-a-rewrite.md)
 - [connector-3: A cutover ended a pipelining session during its transaction](connector-3-pipelined-session.md)

@@ -195,6 +195,26 @@ def test_session_keeps_its_advisory_lock_while_a_transaction_is_open(cluster, ac
         move.assert_ends_in("succeeded")
 
 
+@pytest.mark.extended
+@pytest.mark.xfail(reason="closing-2", raises=psycopg.OperationalError)
+def test_session_keeps_its_lock_while_a_transaction_waits_for_another(cluster):
+    tenant = create_session_tenant(cluster)
+    with contextlib.ExitStack() as cleanup:
+        holder, writer, blocker = (
+            cleanup.enter_context(contextlib.closing(connect_to_tenant(cluster, tenant)))
+            for _ in range(3)
+        )
+        holder.execute("SELECT pg_advisory_lock(2)")
+        blocker.execute(LOCK_QUERY)
+        move = fail_first_cutover(
+            cluster, tenant, writer, lambda: start_waiting_for_lock(writer, blocker)
+        )
+        cleanup.callback(move.assert_ends_in, "succeeded")
+        for connection in (blocker, writer):
+            cleanup.callback(connection.close)
+        assert holder.execute("SELECT pg_advisory_unlock(2)").fetchone() == (True,)
+
+
 def test_lock_holders_other_session_ends_with_its_lock(cluster):
     """session-1: The cutover gives up, because the waiter's transaction then stays open."""
     tenant = create_session_tenant(cluster)
