@@ -433,6 +433,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Restores, webhooks, removals and revocations that did the wrong thing](small-operator-mistakes.md)
 - [Clients waited without limit on a superseded primary](superseded-primary-that-runs.md)
 - [A stopped clock extends a lease, and an adopted primary starts unchecked](suspended-clocks-and-unchecked-starts.md)
+- [synced-1: One missed probe erases a former primary with a torn WAL write](synced-1-brief-absence.md)
+- [synced-2: While a standby hangs, the stored flush position is 1.5 s old](synced-2-late-flush-position.md)
 - [A failed writeback is invisible before Linux 5.8](syncfs-on-old-kernels.md)
 - [torn-1: After `force-promotion`, a torn former primary was never cloned](torn-1-torn-primary-is-never-cloned.md)
 - [torn-2: Damage far before the stored flush position passed for a torn write](torn-2-damage-passes-for-a-torn-write.md)

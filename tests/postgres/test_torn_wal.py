@@ -1,13 +1,14 @@
 """A power loss can leave a primary's last WAL write incomplete. That is not a damaged disk."""
 
 import os
+import time
 
 import pytest
 
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.wal_positions import parse_lsn
 from tenantshift.verification.polling import wait_until
-from tests.postgres.patroni import expire_leader_lock
+from tests.postgres.patroni import expire_leader_lock, find_patroni
 from tests.postgres.replicated_server import (
     assert_instances_have_rows,
     crash_instances,
@@ -115,3 +116,28 @@ def test_torn_write_without_a_stored_flush_position_loses_no_commit(create_clust
         lambda: [item for item in instances if is_primary_instance(cluster, item)], "a promotion"
     )
     assert promoted == primary, f"{promoted} lacks the commit"
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="synced-1", raises=AssertionError)
+def test_primary_with_a_torn_write_is_kept_while_a_standby_is_briefly_paused(create_cluster):
+    cluster = create_server(create_cluster)
+    tenant = create_tenant(cluster)
+    primary, candidate, lagging = get_instances(cluster)
+    crash_instances(lagging)
+    insert_row(cluster, tenant)
+    find_patroni(candidate).suspend()
+    crash_during_wal_write(cluster, primary)
+    crash_instances(candidate)
+    expire_leader_lock(cluster, primary)
+    read_log = watch_log(candidate)
+    control_file = DataFiles(primary.data_directory).pgdata / "global/pg_control"
+    for instance in (primary, candidate, lagging):
+        instance.start()
+    wait_until(lambda: "promote request" in read_log(), f"{candidate} is promoted")
+
+    with lagging.keep_paused():
+        deadline = time.monotonic() + 15
+        while time.monotonic() < deadline:
+            assert control_file.exists(), f"{primary} was erased"
+            time.sleep(0.01)

@@ -146,3 +146,15 @@ def test_invalid_record_is_damage_without_a_recent_flush_position(crashed_primar
     for flush_lsn in (segment_lsn + 8192, segment_lsn - 8):  # page-aligned, and old
         files.store_flush_position(timeline, flush_lsn)
         assert find_torn_wal_end(files, programs, control) is None, f"{flush_lsn=}"
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="synced-2", strict=True, raises=AssertionError)
+def test_damage_after_the_stored_flush_position_does_not_pass_for_a_torn_write(crashed_primary):
+    instance, _, _ = crashed_primary
+    files, programs = DataFiles(instance.data_directory), find_server_directory(MAJOR_VERSION)
+    control = read_control_fields(instance.pgdata, programs)
+    flip_wal_bit(instance, "<marker>")
+    files.store_flush_position(*find_valid_wal_end(files, programs, control))
+
+    assert find_torn_wal_end(files, programs, control) is None
