@@ -229,6 +229,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [extended-5: Three equal schemas shared no template](extended-5-unshared-template.md)
 - [failover-1: A diverged standby confirmed commits that it did not have](failover-1-diverged-standby-confirms-commits.md)
 - [failover-2: A preallocated WAL segment made an intact primary look damaged](failover-2-preallocated-segment.md)
+- [final-1: A PostgreSQL instance with a damaged `installation.json` never starts](final-1-damaged-installation-file.md)
 - [A stall of 0.8 s replaces a healthy primary (journal 32)](first-stall-of-a-primary.md)
 - [Edits of the fleet file that were misapplied](fleet-file-edits.md)
 - [`force-start` loses writes with an old catalog and an old member](forced-start-with-old-catalog.md)
