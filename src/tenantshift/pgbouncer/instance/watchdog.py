@@ -75,11 +75,15 @@ def run_watchdog(channel: socket.socket, fails_sends: bool, argv: list[str]) -> 
     set_deadline, pid = create_kill_timer(), 0
     filter_failure = describe_failure(partial(intercept_cancel_requests, channel, fails_sends))
     signal.signal(signal.SIGCHLD, exit_with_child)
-    while request := channel.recv(DEADLINE.size):
-        set_deadline(*DEADLINE.unpack(request))
-        pid = pid or os.posix_spawnp(argv[0], argv, os.environ)
-        failure = filter_failure or describe_failure(partial(check_process_access, pid))
-        channel.sendmsg([b"\0", failure])
+    try:
+        while request := channel.recv(DEADLINE.size):
+            set_deadline(*DEADLINE.unpack(request))
+            pid = pid or os.posix_spawnp(argv[0], argv, os.environ)
+            failure = filter_failure or describe_failure(partial(check_process_access, pid))
+            channel.sendmsg([b"\0", failure])
+    finally:
+        if pid:  # A child that has just started has no parent-death signal yet.
+            os.kill(pid, signal.SIGKILL)
 
 
 if __name__ == "__main__":
