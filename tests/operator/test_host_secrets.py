@@ -4,6 +4,9 @@ import shutil
 
 import pytest
 
+from tenantshift.launcher.deployment import read_deployment, refresh_secrets
+from tenantshift.launcher.state import StateDirectory
+from tenantshift.runtime.credentials import CredentialsFile
 from tenantshift.verification.cluster import CommandError
 from tenantshift.verification.polling import wait_until
 from tests.support.hosts import build_host, build_server, open_host_fleet
@@ -42,6 +45,17 @@ def test_revoked_token_is_refused(fleet):
     assert new_token != old_token
     wait_until(lambda: not is_accepted(fleet, old_token), "the old token is refused")
     assert is_accepted(fleet, new_token)
+
+
+def test_running_process_accepts_a_token_as_soon_as_it_is_installed(fleet):
+    """ci-30: the next step's `up` sends that token."""
+    state = StateDirectory(fleet.directory / "host-a")
+    fleet.run_json("a", "token", "rotate", "admin", "--secrets-dir=vault")
+    cached_file = CredentialsFile(state.credentials_file)
+
+    refresh_secrets(state, read_deployment(state))
+
+    assert len(cached_file.get_credentials().admin_tokens) == 2
 
 
 @pytest.mark.parametrize("pattern", ["*", "*key*"])

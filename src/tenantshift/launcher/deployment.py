@@ -15,6 +15,7 @@ from tenantshift.launcher.postgres import check_poolers_stay
 from tenantshift.launcher.processes import stop_named_processes
 from tenantshift.launcher.state import StateDirectory, read_json_file
 from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.runtime.credentials import wait_for_reload
 from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
 _IMMUTABLE_SERVER_KEYS = ("driver", "region", "replica_count")
@@ -61,6 +62,8 @@ def _install_secrets(
 ) -> None:
     digest = _compute_secrets_digest(directory, host)
     secret_files.install_host_secrets(directory, host, state)
+    if deployment.secrets_digest not in (None, digest):
+        wait_for_reload()  # The next step of a rotation sends the token that this one adds.
     deployment.secrets_directory, deployment.secrets_digest = str(directory.absolute()), digest
 
 

@@ -46,6 +46,11 @@ def read_credentials(path: Path) -> Credentials:
         ) from None
 
 
+def wait_for_reload() -> None:
+    """Return once running processes no longer use the credentials from before a change."""
+    time.sleep(1.5 * RELOAD_INTERVAL_SECONDS)
+
+
 class CredentialsFile:
     def __init__(self, path: Path) -> None:
         self._path = path

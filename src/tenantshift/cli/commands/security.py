@@ -1,7 +1,6 @@
 """Commands for certificates, tokens and passwords."""
 
 import sys
-import time
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -25,7 +24,7 @@ from tenantshift.launcher.secret_files import (
 )
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.postgres import format_password_key
-from tenantshift.runtime.credentials import RELOAD_INTERVAL_SECONDS
+from tenantshift.runtime.credentials import wait_for_reload
 
 KindArgument = Annotated[TokenKind, typer.Argument()]
 SecretsOption = Annotated[
@@ -128,7 +127,7 @@ def _apply_local_step(session: CommandSession, kind: TokenKind, step: RotationSt
     with session.state.acquire_lock():
         apply_rotation_step(session.state.path, kind, step)
         Cluster(session.state, read_deployment(session.state)).save_files()
-        time.sleep(1.5 * RELOAD_INTERVAL_SECONDS)
+        wait_for_reload()
 
 
 def set_role_password(
