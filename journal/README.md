@@ -148,6 +148,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [ci-14: The object tests gave a dry run only 5 s](ci-14-dry-run-timeout.md)
 - [ci-15: A PgBouncer outlived its supervisor, and kept the port](ci-15-orphaned-pgbouncer.md)
 - [ci-30: A fast token rotation sent a token that the orchestrator had not yet read](ci-30-token-sent-before-its-reload.md)
+- [ci-31: The garbage of earlier simulations stalled a test](ci-31-garbage-collection-pause.md)
 - [clients-1: A cutover terminates library blocks](clients-1-terminated-blocks.md)
 - [clients-2: A session cutover pauses for 31 s and ends a transaction](clients-2-session-cutover.md)
 - [clients-3: A stale route writes to a released database](clients-3-released-database.md)

@@ -1,6 +1,7 @@
 """Fixtures that run real clusters. See `tests.support.cluster.Cluster`."""
 
 import contextlib
+import gc
 import shutil
 
 import pytest
@@ -49,6 +50,17 @@ def create_shared_cluster(pytestconfig):
     """Like `create_cluster`, for use in a module-scoped fixture."""
     with open_cluster_factory(pytestconfig) as factory:
         yield factory
+
+
+def pytest_collection_finish():
+    """Excludes the imported modules and the test items from each later garbage collection."""
+    gc.freeze()
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup():
+    """Otherwise the garbage of many simulations stalls a later test that has real timeouts."""
+    gc.collect()
 
 
 @pytest.hookimpl(wrapper=True)
