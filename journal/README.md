@@ -147,6 +147,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [ci-13: A test's own pause made a router shed a request](ci-13-long-pause-at-a-failpoint.md)
 - [ci-14: The object tests gave a dry run only 5 s](ci-14-dry-run-timeout.md)
 - [ci-15: A PgBouncer outlived its supervisor, and kept the port](ci-15-orphaned-pgbouncer.md)
+- [ci-16: The tests allowed a tenant list exactly the time that a silent agent adds to it](ci-16-tenant-list-timeout.md)
 - [ci-30: A fast token rotation sent a token that the orchestrator had not yet read](ci-30-token-sent-before-its-reload.md)
 - [ci-31: The garbage of earlier simulations stalled a test](ci-31-garbage-collection-pause.md)
 - [clients-1: A cutover terminates library blocks](clients-1-terminated-blocks.md)
@@ -440,6 +441,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [synced-1: One missed probe erases a former primary with a torn WAL write](synced-1-brief-absence.md)
 - [synced-2: While a standby hangs, the stored flush position is 1.5 s old](synced-2-late-flush-position.md)
 - [A failed writeback is invisible before Linux 5.8](syncfs-on-old-kernels.md)
+- [tools-1: `catalog restore` brought back maintenance windows that were cleared](tools-1-restored-windows.md)
 - [torn-1: After `force-promotion`, a torn former primary was never cloned](torn-1-torn-primary-is-never-cloned.md)
 - [torn-2: Damage far before the stored flush position passed for a torn write](torn-2-damage-passes-for-a-torn-write.md)
 - [torn-3: After a power loss, WAL damage passed for a torn write](torn-3-unsynced-flush-position.md)

@@ -8,6 +8,7 @@ from collections import Counter
 
 import msgspec
 
+from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.cluster import LocalCluster, SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.polling import retry_while_unavailable, wait_until
@@ -17,6 +18,8 @@ from tests.support.data_api import DataApi
 from tests.support.failpoints import Failpoint
 
 LOG_TAIL_LINE_COUNT = 25
+# An orchestrator waits up to 5 s for each silent agent of a server, of which there can be three.
+TENANT_LIST_TIMEOUT_SECONDS = 20.0
 # A tenant with this many files is copied by a worker process. Pausing that worker at
 # COPY_FAILPOINT holds a move in its copy phase while both servers stay responsive.
 BULK_FILE_COUNT = 50
@@ -74,8 +77,10 @@ class Cluster(LocalCluster):
         return DataApi(process.url, self.get_endpoints())
 
     def get_tenants(self):
-        admin = self.create_admin_client()
-        tenants = retry_while_unavailable(lambda: admin.list_items("/v1/tenants"))
+        """The first attempt soon skips a paused orchestrator. Retries wait for silent agents."""
+        retry_client = CheckerAdminClient(self.get_endpoints(), TENANT_LIST_TIMEOUT_SECONDS)
+        clients = itertools.chain([self.create_admin_client()], itertools.repeat(retry_client))
+        tenants = retry_while_unavailable(lambda: next(clients).list_items("/v1/tenants"))
         return {tenant["name"]: tenant for tenant in tenants}
 
     def list_moves(self, **query):
