@@ -106,6 +106,21 @@ async def test_backup_does_not_undo_a_later_unpin_or_uncordon(region):
 
 
 @simulate
+async def test_backup_restores_lost_windows_but_not_cleared_ones(region):
+    windows = ("01:00-02:00",)
+    await region.call("region_admin.set_windows", admin.WindowsUpdate(windows=windows))
+    page = await region.call_with_core(backup.read_backup_page, None)
+    await region.call("region_admin.set_windows", admin.WindowsUpdate(windows=()))
+    await region.call_with_core(backup.restore_backup_page, page)
+    assert (await region.call_with_core(backup.read_backup_page, None)).windows == ()
+
+    region.restart_catalog(None)
+    await region.wait_for_recovery()
+    await region.call_with_core(backup.restore_backup_page, page)
+    assert (await region.call("region_admin.get_region")).windows == windows
+
+
+@simulate
 async def test_empty_catalog_does_not_deny_a_server_to_its_removal(region):
     region.kill("db-0")
     region.restart_catalog(None)

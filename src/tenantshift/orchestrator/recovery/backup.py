@@ -25,7 +25,7 @@ from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.recovery.detection import begin_recovery, restore_server_record
-from tenantshift.orchestrator.windows import list_region_windows, write_region_windows
+from tenantshift.orchestrator.windows import REGION_WINDOWS, RegionWindows, list_region_windows
 from tenantshift.protocol.admin import MAX_BATCH_SIZE, ServerSpec
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.recovery import BackupPage, ServerBackup, TenantBackup
@@ -54,8 +54,8 @@ async def restore_backup_page(core: OrchestratorCore, page: BackupPage) -> None:
             f"the backup is of region {page.region}, not {core.settings.region}"
         )
     identity, transact = core.generate_id("catalog"), core.catalog.transact
-    if page.windows and not list_region_windows(core):
-        await write_region_windows(core, page.windows)
+    if page.windows:
+        await transact([REGION_WINDOWS], partial(_restore_windows, windows=page.windows))
     await gather_all(
         transact(
             get_lifecycle_keys(server.spec.name),
@@ -96,6 +96,11 @@ def _export_tenant(core: OrchestratorCore, name: str, placement: Placement) -> T
         selector=placement.selector,
         pin_expires_at=find_pin_expiry(core.catalog.mirror, name, placement),
     )
+
+
+def _restore_windows(transaction: RecordTransaction, windows: tuple[str, ...]) -> None:
+    if transaction.get(REGION_WINDOWS) is None:  # Cleared windows leave an empty record.
+        transaction.put(REGION_WINDOWS, RegionWindows(windows=windows))
 
 
 def _restore_server(
