@@ -10,6 +10,7 @@ from pathlib import Path
 
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.runtime.data_directory import lock_data_directory, replace_file
+from tenantshift.runtime.parent_death import build_child_argv
 from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
 SERVICE_USER = "postgres"
@@ -49,7 +50,7 @@ class ServiceDirectory:
 
     def build_argv(self, argv: Sequence[object], death_signal: signal.Signals) -> list[str]:
         """Like a host that loses power, a killed parent takes the child with it."""
-        return ["setpriv", f"--pdeathsig={death_signal.name}", *self._user_flags, *map(str, argv)]
+        return build_child_argv(argv, death_signal, self._user_flags)
 
     async def run_child(
         self,

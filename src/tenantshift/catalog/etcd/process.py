@@ -2,9 +2,7 @@
 
 import asyncio
 import contextlib
-import ctypes
 import os
-import signal
 import socket
 import subprocess
 from collections.abc import AsyncIterator, Mapping
@@ -17,13 +15,13 @@ from tenantshift.catalog.etcd.versions import check_etcd_version
 from tenantshift.catalog.store import MAX_TRANSACTION_KEYS
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.runtime.addresses import split_address
+from tenantshift.runtime.parent_death import create_parent_death_hook
 from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
 SHUTDOWN_TIMEOUT_SECONDS = 1.0
 SNAPSHOT_ENTRY_COUNT = 10_000
 HEAP_GROWTH_PERCENT = 200
 """Twice Go's default. Each garbage collection visits etcd's index entry of every key."""
-_PR_SET_PDEATHSIG = 1
 # etcd requires the form HOST:PORT even for the name of a Unix socket.
 _CLIENT_SOCKET, _PEER_SOCKET = "client:0", "peer:0"
 
@@ -124,14 +122,13 @@ class EtcdRunner:
             "log-level": "error",
             **extra_flags,
         }
-        prctl = ctypes.CDLL(None).prctl
         process = await asyncio.create_subprocess_exec(
             "etcd",
             *(f"--{name}={value}" for name, value in flags.items()),
             cwd=self._settings.data_directory,
             # etcd also takes its flags, and an HTTP proxy for its peers, from the environment.
             env={"PATH": os.environ.get("PATH", os.defpath), "GOGC": str(HEAP_GROWTH_PERCENT)},
-            preexec_fn=lambda: prctl(_PR_SET_PDEATHSIG, signal.SIGKILL),
+            preexec_fn=create_parent_death_hook(),
         )
         try:
             yield EtcdProcess(process)

@@ -20,6 +20,7 @@ from functools import partial
 
 from tenantshift.pgbouncer.instance.cancel_trap import CancelTrap
 from tenantshift.pgbouncer.instance.descriptors import check_process_access
+from tenantshift.runtime.parent_death import WATCHDOG_PID_VARIABLE
 
 PROTOCOL_VERSION = 2
 """Of the channel. A supervisor takes over no watchdog that has another one."""
@@ -75,6 +76,7 @@ def run_watchdog(channel: socket.socket, fails_sends: bool, argv: list[str]) -> 
     set_deadline, pid = create_kill_timer(), 0
     filter_failure = describe_failure(partial(intercept_cancel_requests, channel, fails_sends))
     signal.signal(signal.SIGCHLD, exit_with_child)
+    os.environ[WATCHDOG_PID_VARIABLE] = str(os.getpid())
     try:
         while request := channel.recv(DEADLINE.size):
             set_deadline(*DEADLINE.unpack(request))

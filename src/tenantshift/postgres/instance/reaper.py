@@ -13,6 +13,8 @@ import time
 
 import psutil
 
+from tenantshift.runtime.parent_death import build_child_argv
+
 PATRONI_EXIT_TIMEOUT_SECONDS = 2.5
 """Patroni releases the leader lock before it exits. Without etcd it would retry for longer."""
 POLL_INTERVAL_SECONDS = 0.02
@@ -30,7 +32,7 @@ def _start_patroni() -> int:
 
     executable = replace_paths(sys.executable)
     environment = {name: replace_paths(value) for name, value in os.environ.items()}
-    argv = ["setpriv", "--pdeathsig=TERM", executable, "-S", "-P", "-m", "patroni"]
+    argv = build_child_argv([executable, "-S", "-P", "-m", "patroni"], signal.SIGTERM)
     return os.posix_spawnp(argv[0], argv, environment, setsigmask=())
 
 
