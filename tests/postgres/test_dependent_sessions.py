@@ -13,6 +13,7 @@ from psycopg.pq import ExecStatus
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import run_external_server
+from tests.postgres.standby_agent import stop_standby_agent
 from tests.postgres.support import connect_to_tenant, create_postgres_cluster
 from tests.postgres.test_pooled_clients import (
     count_notes,
@@ -166,6 +167,7 @@ def has_result(connection):
 
 
 @pytest.mark.parametrize("activity", ["none", "waiter", "keepalive"])
+@pytest.mark.usefixtures("stopped_standby_agent")
 def test_session_keeps_its_advisory_lock_while_a_transaction_is_open(cluster, activity):
     """session-1: The cutover gives up, and the lock still protects that transaction."""
     tenant, stopped = create_session_tenant(cluster), threading.Event()
@@ -197,6 +199,7 @@ def test_session_keeps_its_advisory_lock_while_a_transaction_is_open(cluster, ac
 
 @pytest.mark.extended
 @pytest.mark.xfail(reason="closing-2", raises=psycopg.OperationalError)
+@pytest.mark.usefixtures("stopped_standby_agent")
 def test_session_keeps_its_lock_while_a_transaction_waits_for_another(cluster):
     tenant = create_session_tenant(cluster)
     with contextlib.ExitStack() as cleanup:
@@ -215,6 +218,7 @@ def test_session_keeps_its_lock_while_a_transaction_waits_for_another(cluster):
         assert holder.execute("SELECT pg_advisory_unlock(2)").fetchone() == (True,)
 
 
+@pytest.mark.usefixtures("stopped_standby_agent")
 def test_lock_holders_other_session_ends_with_its_lock(cluster):
     """session-1: The cutover gives up, because the waiter's transaction then stays open."""
     tenant = create_session_tenant(cluster)
@@ -238,7 +242,10 @@ def test_lock_holders_other_session_ends_with_its_lock(cluster):
 def assert_pipelined_batch_ends(cluster, tenant, target):
     """A cutover begins during the second of two batches."""
     cluster.run_json("tenant", "pool-mode", tenant, "session")
-    with contextlib.closing(connect_to_tenant(cluster, tenant)) as client:
+    with (
+        stop_standby_agent(cluster, cluster.get_tenants()[tenant]["server"]),
+        contextlib.closing(connect_to_tenant(cluster, tenant)) as client,
+    ):
         with cluster.pause_operation_at("server.before_freeze", "move", tenant, f"--to={target}"):
             send_batches(client, "SELECT pg_sleep(0.1)", "SELECT pg_sleep(2)")
         result = [client.pgconn.get_result() for _ in range(4)][-1]

@@ -195,6 +195,7 @@ def test_drain_moves_the_other_shards_and_names_the_pgbouncer_that_holds_it(crea
     cluster.assert_operation_reaches(operation_id, "succeeded")
 
 
+@pytest.mark.usefixtures("stopped_standby_agent")
 def test_sidecars_that_fail_during_the_copy_hold_the_cutover_until_pgbouncer_stops(cluster):
     tenant = create_tenant(cluster)
     arguments = ("move", tenant, "--to=db-1")
@@ -219,6 +220,7 @@ def count_notes(cluster, tenant):
         return fetch_value(connection, "SELECT count(*) FROM note")
 
 
+@pytest.mark.usefixtures("stopped_standby_agent")
 def test_cutover_ends_after_both_sidecars_have_failed(cluster):
     tenant = create_tenant(cluster)
     with connect_to_tenant(cluster, tenant) as connection:
@@ -363,6 +365,7 @@ def send_batches(client, *queries):
         client.pgconn.pipeline_sync()
 
 
+@pytest.mark.usefixtures("stopped_standby_agent")
 def test_session_keeps_its_pipelined_transaction_while_a_cutover_waits(cluster):
     """PgBouncer takes the reply to the first batch for the end of the second."""
     tenant, agent_log = create_session_tenant(cluster), cluster.get_primary("db-0").log_file
@@ -386,6 +389,7 @@ def test_session_keeps_its_pipelined_transaction_while_a_cutover_waits(cluster):
         move.assert_ends_in("succeeded")
 
 
+@pytest.mark.usefixtures("stopped_standby_agent")
 def test_session_that_waits_for_an_idle_sessions_lock_prevents_no_move(cluster):
     tenant = create_session_tenant(cluster)
     with (
@@ -429,6 +433,7 @@ def fail_first_cutover(cluster, tenant, connection, before_cutover=lambda: None)
     return move
 
 
+@pytest.mark.usefixtures("stopped_standby_agent")
 def test_session_keeps_its_open_transaction_while_a_cutover_waits(cluster):
     tenant, is_finished = create_session_tenant(cluster), threading.Event()
     arguments = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster), is_finished
@@ -477,6 +482,7 @@ def test_routes_follow_a_promotion_while_the_catalog_waits_for_another_server(
     wait_until(is_served, f"PgBouncer routes {tenant} to the new primary")
 
 
+@pytest.mark.usefixtures("stopped_standby_agent")
 def test_session_keeps_its_pipelined_wait_for_an_advisory_lock(cluster):
     tenant = create_session_tenant(cluster)
     with (
