@@ -112,3 +112,13 @@ def test_owner_with_createrole_keeps_its_membership_options(tenant):
         expected = tenant.execute(server, grant, GRANTS_QUERY)
         tenant.move(target)
         assert tenant.execute(target, GRANTS_QUERY) == expected
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="application-2: like a DROP ROLE", raises=AssertionError, strict=True)
+def test_tenant_returns_from_a_server_that_never_had_its_member_with_createrole(tenant):
+    create_group(tenant)
+    tenant.execute(SOURCE, "ALTER ROLE {0}_user CREATEROLE; GRANT {0}_readers TO {0}_user")
+    tenant.move()
+    result = tenant.cluster.run_command("move", tenant.name, f"--to={SOURCE}")
+    assert result.returncode == 0, result.stderr

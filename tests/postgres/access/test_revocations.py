@@ -475,3 +475,18 @@ def test_dropped_login_of_another_database_gains_no_access(cluster, tenant):
             assert not can_log_in(tenant, TARGET, "{0}_other")
     finally:
         tenant.execute(TARGET, "DROP ROLE {0}_other")
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="pooler-2: only the source is asked", raises=AssertionError, strict=True)
+def test_suspended_login_of_another_database_gains_no_access_through_a_third_server(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, 3, app_server_count=0, orchestrator_count=1)
+    tenant = AdoptedTenant(cluster)
+    for server in (SOURCE, TARGET):
+        tenant.execute(server, f"CREATE ROLE {{0}}_other {LOGIN}")
+    tenant.execute(
+        SOURCE, "CREATE DATABASE {0}_other OWNER {0}_other", "ALTER ROLE {0}_other NOLOGIN"
+    )
+    tenant.move("db-2")
+    if cluster.run_command("move", tenant.name, f"--to={TARGET}").returncode == 0:
+        assert not can_log_in(tenant, TARGET, "{0}_other")
