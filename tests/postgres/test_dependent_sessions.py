@@ -1,6 +1,8 @@
 """Cutovers of a session-pooled tenant whose clients are never all between two transactions."""
 
+import collections
 import contextlib
+import itertools
 import random
 import threading
 import time
@@ -16,6 +18,7 @@ from tests.postgres.external_server import run_external_server
 from tests.postgres.standby_agent import stop_standby_agent
 from tests.postgres.support import connect_to_tenant, create_postgres_cluster
 from tests.postgres.test_pooled_clients import (
+    WRITE_QUERY,
     count_notes,
     create_session_tenant,
     fail_first_cutover,
@@ -30,6 +33,10 @@ SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event =
 LOCK_HOLDER_STAYS = [
     pytest.mark.extended,
     pytest.mark.xfail(reason="session-1: a lock's holder is not ended", raises=AssertionError),
+]
+WAITER_LOOKS_LIKE_A_CANDIDATE = [
+    pytest.mark.extended,
+    pytest.mark.xfail(reason="closing-2: as in an election", raises=psycopg.OperationalError),
 ]
 
 
@@ -103,10 +110,21 @@ def test_sessions_finish_their_two_phase_commits_before_a_cutover(cluster):
     assert_tenant_moves(cluster, tenant, run_transaction, connection_count=1)
 
 
-def insert_note_under_lock(connection):
-    connection.execute(LOCK_QUERY)
+def insert_note_under_lock(connection, key=1):
+    connection.execute(f"SELECT pg_advisory_lock({key})")
     time.sleep(0.01)
-    connection.execute("INSERT INTO note SELECT FROM pg_advisory_unlock(1)")
+    connection.execute(f"INSERT INTO note SELECT FROM pg_advisory_unlock({key})")
+
+
+@pytest.mark.extended
+def test_tenant_with_waiters_for_two_advisory_locks_moves(cluster):
+    """closing-2: Neither holder blocks the other's waiters."""
+    keys = collections.defaultdict(itertools.cycle([1, 2]).__next__)  # by thread
+
+    def run_transaction(connection):
+        insert_note_under_lock(connection, keys[threading.get_ident()])
+
+    assert_tenant_moves(cluster, create_session_tenant(cluster), run_transaction, 1)
 
 
 @pytest.mark.extended
@@ -155,9 +173,9 @@ def test_session_whose_pipeline_never_drains_prevents_no_move(cluster):
     assert count_notes(cluster, tenant) >= commit_count > 0
 
 
-def start_waiting_for_lock(waiter, holder):
+def start_waiting_for_lock(waiter, holder, query=LOCK_QUERY):
     waiter_count = holder.execute(WAITERS_QUERY).rowcount
-    waiter.pgconn.send_query(LOCK_QUERY.encode())
+    waiter.pgconn.send_query(query.encode())
     wait_until(lambda: holder.execute(WAITERS_QUERY).rowcount > waiter_count, "it awaits the lock")
 
 
@@ -197,10 +215,17 @@ def test_session_keeps_its_advisory_lock_while_a_transaction_is_open(cluster, ac
         move.assert_ends_in("succeeded")
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(reason="closing-2", raises=psycopg.OperationalError)
 @pytest.mark.usefixtures("stopped_standby_agent")
-def test_session_keeps_its_lock_while_a_transaction_waits_for_another(cluster):
+@pytest.mark.parametrize(
+    ("begin", "query"),
+    [
+        (WRITE_QUERY, LOCK_QUERY),
+        ("BEGIN", "SELECT pg_advisory_xact_lock(1)"),
+        pytest.param("BEGIN", LOCK_QUERY, marks=WAITER_LOOKS_LIKE_A_CANDIDATE),
+    ],
+)
+def test_session_keeps_its_lock_while_a_transaction_waits_for_another(cluster, begin, query):
+    """closing-2"""
     tenant = create_session_tenant(cluster)
     with contextlib.ExitStack() as cleanup:
         holder, writer, blocker = (
@@ -210,7 +235,7 @@ def test_session_keeps_its_lock_while_a_transaction_waits_for_another(cluster):
         holder.execute("SELECT pg_advisory_lock(2)")
         blocker.execute(LOCK_QUERY)
         move = fail_first_cutover(
-            cluster, tenant, writer, lambda: start_waiting_for_lock(writer, blocker)
+            cluster, tenant, writer, lambda: start_waiting_for_lock(writer, blocker, query), begin
         )
         cleanup.callback(move.assert_ends_in, "succeeded")
         for connection in (blocker, writer):

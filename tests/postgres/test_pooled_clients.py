@@ -37,6 +37,7 @@ from tests.postgres.support import (
 )
 
 TENANT_NAMES = (f"shop-{index}" for index in itertools.count())
+WRITE_QUERY = "BEGIN; INSERT INTO note DEFAULT VALUES"
 
 
 @pytest.fixture(scope="module")
@@ -422,11 +423,11 @@ def test_idle_client_that_keeps_its_server_connection_prevents_no_move(cluster, 
         cluster.run_json("move", tenant, "--to=db-1")
 
 
-def fail_first_cutover(cluster, tenant, connection, before_cutover=lambda: None):
+def fail_first_cutover(cluster, tenant, connection, before_cutover=lambda: None, begin=WRITE_QUERY):
     """Return the move once it has given up on a transaction, which `connection` leaves open."""
     agent_log = cluster.get_primary("db-0").log_file
     with cluster.pause_operation_at("server.before_freeze", "move", tenant, "--to=db-1") as move:
-        connection.execute("BEGIN; INSERT INTO note DEFAULT VALUES")
+        connection.execute(begin)
         before_cutover()
         retry_count = agent_log.read_text().count("export_retrying")
     wait_until(lambda: agent_log.read_text().count("export_retrying") > retry_count, "it unfreezes")

@@ -49,9 +49,10 @@ SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 WHERE datname = %s AND pid = ANY(%s::int[]) AND state = 'idle' AND wait_event = 'ClientRead'
 """
 _LOCK_HOLDERS_QUERY = "SELECT DISTINCT pid FROM pg_locks WHERE locktype = 'advisory' AND granted"
+# The last column is true for a session that only waits to become a holder, as in a leader election.
 _LOCK_WAITERS_QUERY = """
-SELECT pid, pg_blocking_pids(pid) && %s::int[] FROM pg_stat_activity
-WHERE datname = %s AND wait_event = 'advisory'
+SELECT pid, pg_blocking_pids(pid), backend_xid IS NULL AND query ~* 'pg_advisory_lock'
+FROM pg_stat_activity WHERE datname = %s AND wait_event = 'advisory'
 """
 
 
@@ -172,14 +173,26 @@ class Directory:
     async def end_idle_backends(self, request: EndIdleBackends) -> None:
         database = self._names.get_name(request.copy)
         async with self._query_slots:
-            rows = await self._server.fetch_rows(_LOCK_WAITERS_QUERY, request.pids, database)
-            waiters = {pid for pid, _ in rows}
-            if waiters.issuperset(request.other_pids) and any(is_blocked for _, is_blocked in rows):
+            if await self._can_end_lock_holders(request, database):
                 pids = set(request.pids)
             elif pids := set(request.queued_pids):
                 pids.difference_update(await self._server.fetch_column(_LOCK_HOLDERS_QUERY))
             if pids:
                 await self._server.fetch_rows(_IDLE_TERMINATION_QUERY, database, list(pids))
+
+    async def _can_end_lock_holders(self, request: EndIdleBackends, database: str) -> bool:
+        """A holder that does not block a waiting transaction may hold the lock of its job."""
+        rows = await self._server.fetch_rows(_LOCK_WAITERS_QUERY, database)
+        blockers = {pid: set(request.pids).intersection(pids) for pid, pids, _ in rows}
+        if not (blockers.keys() >= set(request.other_pids) and any(blockers.values())):
+            return False
+        candidates = {pid for pid, _, is_candidate in rows if is_candidate}
+        if not (transaction_pids := set(request.other_pids) - candidates):
+            return True
+        holders = set(request.pids).intersection(
+            await self._server.fetch_column(_LOCK_HOLDERS_QUERY)
+        )
+        return all(holders <= blockers[pid] for pid in transaction_pids)
 
     async def get_release_name(self, request: postgres.GetReleaseName) -> str:
         return await self._driver.lifecycle.get_release_name(request.copy)

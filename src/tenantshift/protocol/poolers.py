@@ -152,7 +152,8 @@ class EndIdleBackends(ServerRequest[None], frozen=True):
 
     These are the `queued_pids` that hold no advisory lock. Such a lock can protect the work of
     another session. So a holder ends only with all of `pids`, once all `other_pids` wait for an
-    advisory lock, and one of `pids` blocks a waiter.
+    advisory lock, and one of `pids` blocks a waiter. Every holder must block each of `other_pids`,
+    except one that has written nothing and waits in `pg_advisory_lock`.
     """
 
     copy: CopyId
