@@ -16,3 +16,4 @@ on the source shows no revocation, and a refusal would stop ordinary returns.
 **Cost.** One more query. A return from a server that never had the member is refused too, because that equals a `DROP ROLE`.
 
 **Test.** `test_revoked_member_with_createrole_blocks_the_return` in tests/postgres/access/test_grantors.py, the last test there, and the last one in test_foreign_groups.py.
+Two expected failures in test_grantors.py show the remainder and the refused return.

@@ -4,8 +4,14 @@
 
 **Cause.** All idle sessions end once the others wait for advisory locks. PostgreSQL does not know that a waiter and a holder belong to one job.
 
-**Open, without an attempt.** Ending only the blocker brings back a case of session-1. Ending none while two idle sessions hold locks is left to try,
-but a tenant with a permanent waiter, as in a leader election, could then never move. By reading, a transaction on a direct connection
-or through another PgBouncer outlives its job's lock too.
+**Fix.** Idle holders end only if each of them blocks every waiting transaction, because such a holder cannot belong to the waiter's job.
+Otherwise the cutover gives up and is repeated. Ending only the blocker would bring back a case of session-1, and ending the waiter would abort a transaction.
+The original script, with more start delays, lost an increment in 3 of 8 moves before, and in none of 14 after.
 
-**Test.** An expected failure in tests/postgres/test_dependent_sessions.py.
+**Remainder.** A session that has written nothing and waits in `pg_advisory_lock` is exempt. PostgreSQL does not show whether it is in a transaction block,
+and workers that take turns on two locks would never move. By reading, a transaction on a direct connection or through another PgBouncer outlives its job's lock too.
+
+**Cost.** One more query while such a transaction waits. A tenant does not move while one always waits, and an idle holder does not block it.
+
+**Test.** `test_session_keeps_its_lock_while_a_transaction_waits_for_another` in tests/postgres/test_dependent_sessions.py, whose expected failure shows the remainder,
+and `test_tenant_with_waiters_for_two_advisory_locks_moves`.

@@ -18,3 +18,4 @@ An operator also drops the roles of a database that was deleted or copied elsewh
 **Cost.** Up to three queries before the cutover of a tenant that `PUBLIC` can read.
 
 **Test.** `test_revoked_login_of_another_database_blocks_a_move` in tests/postgres/access/test_revocations.py, and the test after it.
+Two expected failures there show a drop and a third server.
