@@ -28,8 +28,8 @@ def write_in_new_sessions(cluster, start_expression):
 
     wait_until(put_row, "the sequence exists")
     with connect_to_server(cluster, "db-0", tenant) as connection:
+        start_time = fetch_value(connection, f"SELECT {LSN_CLOCK}")  # No later than in `setval`.
         connection.execute(f"SELECT setval('{LSN_SEQUENCE}', {start_expression})")
-        start_time = fetch_value(connection, f"SELECT {LSN_CLOCK}")
         for _ in range(SESSION_COUNT):
             assert connection.execute(END_SESSIONS).rowcount
             lsns.append(int(wait_until(put_row, "a new session writes")))
