@@ -4,7 +4,12 @@ import shutil
 
 from tenantshift.verification.cluster import create_cluster_directory
 from tests.postgres.external_server import ExternalInstance, run_program
-from tests.postgres.support import connect_to_server, create_postgres_cluster, fetch_value
+from tests.postgres.support import (
+    connect_to_server,
+    create_postgres_cluster,
+    fetch_value,
+    get_standby_agent,
+)
 
 ROW_COUNT = 20_000
 XIDS_PER_SEGMENT = 1 << 20  # of pg_xact
@@ -47,6 +52,7 @@ def test_dump_copies_only_the_changed_row_of_a_table_with_old_rows(request, crea
     url = f"postgresql://postgres@{source.address}/postgres"
     cluster.run_json("server", "add", "source", f"--connection-string={url}")
     cluster.run_json("tenant", "adopt", "aged", "--server=source")
+    get_standby_agent(cluster, "source").kill()  # It would replace the paused agent.
     arguments = "move", "aged", "--to=db-0", "--strategy=dump"
     with (
         cluster.pause_operation_at("server.before_freeze", *arguments) as move,

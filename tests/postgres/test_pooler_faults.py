@@ -22,6 +22,7 @@ from tests.postgres.poolers import (
     pause_processes,
     wait_for_refusal,
 )
+from tests.postgres.standby_agent import stop_standby_agent
 from tests.postgres.support import (
     COPY_IDENTITY,
     MAJOR_VERSION,
@@ -101,6 +102,7 @@ def test_session_cutover_that_meets_a_long_transaction_resumes_and_keeps_it(clus
     wait_until(lambda: list_pooler_routes(cluster)[tenant]["pool_mode"] == "session", "it applies")
     agent_log = cluster.get_primary("db-0").log_file
     with (
+        stop_standby_agent(cluster),
         contextlib.closing(connect_to_tenant(cluster, tenant)) as job,
         contextlib.closing(connect_to_tenant(cluster, tenant)) as short_client,
         connect_to_pooler_console(cluster) as console,

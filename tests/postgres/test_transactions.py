@@ -16,6 +16,7 @@ from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY, LocateDatabase
 from tenantshift.protocol.types import CopyId
 from tenantshift.runtime.rpc import TcpNetwork
 from tenantshift.verification.polling import wait_until
+from tests.postgres.standby_agent import stop_standby_agent
 from tests.postgres.support import (
     COPY_IDENTITY,
     assert_nothing_leaked,
@@ -183,22 +184,26 @@ async def test_only_an_error_before_the_commit_is_a_refusal(cluster, tenant):
     ("failpoint", "server"),
     [("server.before_handoff_committed", "db-0"), ("server.before_import_activated", "db-1")],
 )
-@pytest.mark.usefixtures("single_agent")
 def test_cutover_waits_for_a_session_that_exits_slowly(cluster, tenant, failpoint, server):
-    pids_query = "SELECT max(pid) FROM pg_stat_activity WHERE starts_with(datname, %s)"
+    # With `max(pid)` and no session, `psutil.Process(None)` would suspend this process.
+    pids_query = "SELECT pid FROM pg_stat_activity WHERE starts_with(datname, %s) ORDER BY 1 DESC"
     waiting_query = (
         "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' "
         "AND query ~ 'target name' AND query_start < now() - interval '0.2 s'"
     )
     arguments = ("move", tenant, "--to=db-1", "--strategy=dump")
-    with connect_to_server(cluster, server) as connection, contextlib.ExitStack() as repairs:
-        with cluster.pause_operation_at(failpoint, *arguments) as operation:
-            backend = psutil.Process(fetch_value(connection, pids_query, tenant))
-            backend.suspend()
-            repairs.callback(backend.resume)
-        wait_until(lambda: fetch_value(connection, waiting_query), "the agent waits for the exit")
-    operation.assert_ends_in("succeeded")
+    with stop_standby_agent(cluster, server):
+        with connect_to_server(cluster, server) as connection, contextlib.ExitStack() as repairs:
+            with cluster.pause_operation_at(failpoint, *arguments) as operation:
+                backend = psutil.Process(fetch_value(connection, pids_query, tenant))
+                backend.suspend()
+                repairs.callback(backend.resume)
+            wait_until(
+                lambda: fetch_value(connection, waiting_query), "the agent waits for the exit"
+            )
+        operation.assert_ends_in("succeeded")
     assert count_notes(cluster, tenant) == 0
+    assert_nothing_leaked(cluster)
 
 
 @pytest.mark.usefixtures("single_agent")
