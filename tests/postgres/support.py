@@ -11,7 +11,8 @@ import psycopg
 from tenantshift.router import connect_router
 from tenantshift.router.postgres import PostgresClient
 from tenantshift.runtime.libpq import abort_connection
-from tenantshift.verification.polling import wait_until
+from tenantshift.verification.admin_client import CheckerAdminClient
+from tenantshift.verification.polling import DEFAULT_TIMEOUT_SECONDS, wait_until
 from tests.postgres.patroni import expire_leader_lock, find_patroni
 
 MAJOR_VERSION = int(os.environ.get("TEST_POSTGRES_VERSION", "15"))
@@ -29,6 +30,11 @@ def create_postgres_cluster(create_cluster, server_count=2, server_defaults=(), 
         **dict(server_defaults),
     }
     return create_cluster(server_count, server_defaults=server_defaults, **fleet_overrides)
+
+
+def create_slow_request_client(cluster, region=None):
+    """An admin client for requests that wait for a server's disk, which has no time bound."""
+    return CheckerAdminClient(cluster.get_endpoints(region), DEFAULT_TIMEOUT_SECONDS)
 
 
 def get_password(cluster, role="tenant_owner"):

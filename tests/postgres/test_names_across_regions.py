@@ -1,6 +1,11 @@
 """A tenant's name identifies one database in the whole fleet."""
 
-from tests.postgres.support import connect_to_server, create_postgres_cluster, fetch_value
+from tests.postgres.support import (
+    connect_to_server,
+    create_postgres_cluster,
+    create_slow_request_client,
+    fetch_value,
+)
 
 
 def test_duplicate_name_is_neither_adopted_nor_resolved(create_cluster):
@@ -17,7 +22,7 @@ def test_duplicate_name_is_neither_adopted_nor_resolved(create_cluster):
     result = cluster.run_command("tenant", "adopt", "--server", "us-0", "--region", "us")
     assert result.returncode == 1
     assert cluster.run_command("tenant", "create", "acme", "--region", "us").returncode == 1
-    api = cluster.create_admin_client("us")
+    api = create_slow_request_client(cluster, "us")
     reply = api.send_request("POST", "/v1/tenants", {"tenants": [{"name": "acme"}]})
     assert "region eu" in reply["errors"]["acme"]["message"]
 

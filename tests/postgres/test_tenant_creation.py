@@ -12,6 +12,7 @@ from tests.postgres.support import (
     connect_to_server,
     connect_to_url,
     create_postgres_cluster,
+    create_slow_request_client,
     fetch_value,
     get_password,
     list_databases,
@@ -30,7 +31,7 @@ def cluster(create_shared_cluster):
 
 
 def test_each_single_host_url_works_as_soon_as_the_tenant_exists(cluster):
-    admin, password = cluster.create_admin_client(), get_password(cluster)
+    admin, password = create_slow_request_client(cluster), get_password(cluster)
     urls = admin.send_request("POST", "/v1/tenants", {"tenants": [{"name": "new"}]})["tenants"][0]
     addresses = [urlsplit(url).netloc.partition("@")[2] for url in urls["single_host_urls"]]
     assert len(addresses) == 2 and f"@{','.join(addresses)}/" in urls["connection_url"]

@@ -13,9 +13,9 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
-from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.polling import wait_until
 from tests.postgres.objects.comparison import describe_database, format_difference
+from tests.postgres.support import create_slow_request_client
 
 SOURCE, TARGET, REFERENCE = "source", "target", "reference"
 WRITE_INTERVAL_SECONDS = 0.01
@@ -164,15 +164,13 @@ class DatabasePair:
     def start_move(self, strategy, target=TARGET):
         operation_id = uuid.uuid4().hex
         spec = {"kind": "move", "tenant": self.tenant, "target": target, "strategy": strategy}
-        admin = self._cluster.create_admin_client()
+        admin = create_slow_request_client(self._cluster)
         admin.send_request("PUT", f"/v1/operations/{operation_id}", spec)
         return operation_id
 
     def get_blocked_reason(self, target=TARGET):
         spec = {"kind": "move", "tenant": self.tenant, "target": target}
-        # A dry run restores the schema, which has no time bound.
-        client = CheckerAdminClient(self._cluster.get_endpoints(), timeout_seconds=180)
-        plan = client.send_request("POST", "/v1/preview", spec)
+        plan = create_slow_request_client(self._cluster).send_request("POST", "/v1/preview", spec)
         return plan.get("blocked_reason")
 
     def finish_move(self, operation_id):
