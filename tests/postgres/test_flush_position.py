@@ -1,10 +1,15 @@
-"""A primary's stored flush position outlasts a power loss."""
+"""A primary's stored flush position is recent, and outlasts a power loss."""
 
+import asyncio
 import contextlib
 import re
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.postgres.instance.settings import WalState
+from tenantshift.postgres.instance.supervisor import Supervisor
 from tenantshift.postgres.instance.wal_positions import parse_lsn
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import connect_to_server, create_postgres_cluster, fetch_value
@@ -12,6 +17,29 @@ from tests.support.mounts import mount_file_system, run_program
 
 WRITEBACK_SECONDS = 30
 """After this long, Linux also writes a page that nobody has synced."""
+
+
+def test_flush_position_is_stored_while_a_probe_has_no_reply(tmp_path):
+    files = DataFiles(tmp_path)
+    (files.pgdata / "global").mkdir(parents=True)
+    (files.pgdata / "global/pg_control").write_bytes(b"\1" * 8)
+    (files.pgdata / "postmaster.pid").touch()
+
+    async def check_positions():
+        supervisor = Supervisor(Mock(instances=()), Mock(), Mock(path=tmp_path))
+        supervisor._wal_reader.read_state = read_state = AsyncMock()
+        supervisor._probe_peers = AsyncMock(side_effect=asyncio.Event().wait)
+        async with supervisor._run_monitor(Mock()):
+            for lsn in (100, 200):
+                read_state.return_value = WalState(
+                    is_primary=True, timeline=1, flush_lsn=lsn, replay_lsn=lsn
+                )
+                await asyncio.to_thread(
+                    wait_until, lambda lsn=lsn: files.read_flush_lsn(1) == lsn, f"{lsn=} is stored"
+                )
+        supervisor._probe_peers.assert_awaited_once()
+
+    asyncio.run(check_positions())
 
 
 @pytest.mark.extended

@@ -149,7 +149,7 @@ def test_invalid_record_is_damage_without_a_recent_flush_position(crashed_primar
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(reason="synced-2", strict=True, raises=AssertionError)
+@pytest.mark.xfail(reason="torn-3", strict=True, raises=AssertionError)
 def test_damage_after_the_stored_flush_position_does_not_pass_for_a_torn_write(crashed_primary):
     instance, _, _ = crashed_primary
     files, programs = DataFiles(instance.data_directory), find_server_directory(MAJOR_VERSION)

@@ -114,14 +114,11 @@ class Supervisor:
         self._was_verified |= bool(wal and wal.is_verified)
         if wal and wal.is_verified and wal.is_streaming:
             await self._admission.admit_clients()
-        is_running, is_standby = (
-            (self._pgdata / name).exists() for name in ("postmaster.pid", "standby.signal")
-        )
         status = InstanceStatus(
             installation,
             system_identifier,
             wal,
-            is_running and not is_standby,
+            self._may_be_primary(),
             self._is_damaged(),
             copy_source=None if system_identifier else self._files.read_copy_source(),
             is_only_copy=self._files.only_copy_marker.exists(),
@@ -137,6 +134,12 @@ class Supervisor:
         else:
             self._problem = None if status.is_ready else "this standby has not caught up"
         return status
+
+    def _may_be_primary(self) -> bool:
+        is_running, is_standby = (
+            (self._pgdata / name).exists() for name in ("postmaster.pid", "standby.signal")
+        )
+        return is_running and not is_standby
 
     def _identify_tablespaces(self) -> frozenset[str]:
         with contextlib.suppress(FileNotFoundError):  # One is being dropped.
@@ -350,16 +353,32 @@ class Supervisor:
 
     @contextlib.asynccontextmanager
     async def _run_monitor(self, replica: PatroniReplica | None) -> AsyncIterator[None]:
-        task = asyncio.create_task(self._monitor_instance(replica))
-        sync_task = asyncio.create_task(self._sync_flush_positions())
+        monitors = [self._monitor_instance(replica)]
+        if replica:
+            monitors += [self._store_flush_positions(), self._sync_flush_positions()]
+        tasks = [asyncio.create_task(monitor) for monitor in monitors]
         try:
             yield
         finally:
-            await cancel_tasks(task, sync_task)
+            await cancel_tasks(*tasks)
             self._wal_reader.close()
 
+    async def _store_flush_positions(self) -> None:
+        """This is its own task, because the monitor waits for peers that do not answer."""
+        while True:
+            interval_seconds = POLL_INTERVAL_SECONDS
+            try:
+                if self._may_be_primary():
+                    interval_seconds = READY_POLL_INTERVAL_SECONDS
+                    if (wal := await self._wal_reader.read_state()) and wal.is_primary:
+                        await asyncio.to_thread(self._files.store_flush_position, *wal.position)
+                        self._has_new_flush_position.set()
+            except Exception:
+                logger.exception("flush_position_not_stored")
+            await asyncio.sleep(interval_seconds)
+
     async def _sync_flush_positions(self) -> None:
-        """This is its own task, so that a slow disk does not delay the monitor."""
+        """This is its own task, so that a slow disk does not delay the next write."""
         while True:
             await self._has_new_flush_position.wait()
             self._has_new_flush_position.clear()
@@ -381,9 +400,6 @@ class Supervisor:
             await asyncio.sleep(interval_seconds)
 
     async def _repair_instance(self, replica: PatroniReplica, status: InstanceStatus) -> None:
-        if status.wal and status.wal.is_primary:
-            await asyncio.to_thread(self._files.store_flush_position, *status.wal.position)
-            self._has_new_flush_position.set()
         peers = {} if status.is_ready and not status.may_be_primary else await self._probe_peers()
         if status.is_only_copy and any(peer.system_identifier for peer in peers.values()):
             self._files.only_copy_marker.unlink(missing_ok=True)
