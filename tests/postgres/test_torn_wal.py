@@ -2,10 +2,19 @@
 
 import os
 import time
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.postgres.instance.data_guard import DataGuard
+from tenantshift.postgres.instance.replica import PatroniReplica
+from tenantshift.postgres.instance.settings import (
+    Installation,
+    InstanceAddress,
+    InstanceStatus,
+    WalState,
+)
 from tenantshift.postgres.instance.wal_positions import parse_lsn
 from tenantshift.verification.polling import wait_until
 from tests.postgres.patroni import expire_leader_lock, find_patroni
@@ -24,11 +33,11 @@ SECTOR_BYTES = 512
 MARKER = "<torn>"
 
 
-def crash_during_wal_write(cluster, primary):
+def crash_during_wal_write(cluster, primary, synchronous_commit="local"):
     """One sector of an unacknowledged record is missing, and the later pages are written."""
     query = "SELECT pg_walfile_name(lsn), lsn::text FROM pg_current_wal_flush_lsn() lsn"
     with connect_to_instance(cluster, primary) as connection:
-        connection.execute("SET synchronous_commit = local")
+        connection.execute(f"SET synchronous_commit = {synchronous_commit}")
         # The stored position must be in the last segment, and not at the start of a page.
         connection.execute("SELECT pg_switch_wal()")
         connection.execute("SELECT pg_logical_emit_message(true, '', '')")
@@ -119,7 +128,6 @@ def test_torn_write_without_a_stored_flush_position_loses_no_commit(create_clust
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(reason="synced-1", raises=AssertionError)
 def test_primary_with_a_torn_write_is_kept_while_a_standby_is_briefly_paused(create_cluster):
     cluster = create_server(create_cluster)
     tenant = create_tenant(cluster)
@@ -127,17 +135,59 @@ def test_primary_with_a_torn_write_is_kept_while_a_standby_is_briefly_paused(cre
     crash_instances(lagging)
     insert_row(cluster, tenant)
     find_patroni(candidate).suspend()
-    crash_during_wal_write(cluster, primary)
+    crash_during_wal_write(cluster, primary, synchronous_commit="on")
     crash_instances(candidate)
     expire_leader_lock(cluster, primary)
-    read_log = watch_log(candidate)
+    read_lagging_log, read_primary_log = watch_log(lagging), watch_log(primary)
     control_file = DataFiles(primary.data_directory).pgdata / "global/pg_control"
-    for instance in (primary, candidate, lagging):
-        instance.start()
-    wait_until(lambda: "promote request" in read_log(), f"{candidate} is promoted")
+    lagging.start()
+    wait_until(lambda: "force-promotion" in read_lagging_log(), f"{lagging} is detached")
+    find_patroni(lagging).suspend()  # The instance is a witness, but follows no primary.
+    expire_leader_lock(cluster, lagging)
+    candidate.start()
+    primary.start()
+    wait_until(lambda: "waits_for_a_follower" in read_primary_log(), f"{candidate} is promoted")
 
     with lagging.keep_paused():
         deadline = time.monotonic() + 15
         while time.monotonic() < deadline:
             assert control_file.exists(), f"{primary} was erased"
             time.sleep(0.01)
+        wait_until(lambda: "has followed" in cluster.run_command("status").stdout, "the reason")
+        crash_instances(candidate)
+
+    candidate.wipe_disk()
+    candidate.start()
+    assert_instances_have_rows(cluster, tenant, 1)
+
+
+@pytest.mark.parametrize("has_had_follower", [False, True])
+@pytest.mark.parametrize("was_force_promoted", [False, True])
+@pytest.mark.parametrize("is_absent", [False, True])
+async def test_torn_wal_is_replaced_without_a_follower_only_after_a_forced_promotion(
+    tmp_path, is_absent, was_force_promoted, has_had_follower
+):
+    source, other = (InstanceAddress(name, f"{name}:1", f"{name}:2") for name in ("a", "b"))
+    settings = Mock(
+        data_directory=tmp_path, is_asynchronous=False, list_peers=lambda: [source, other]
+    )
+    guard = DataGuard(settings, DataFiles(tmp_path), Mock(), Mock(), tmp_path, Mock())
+    guard.is_damaged, guard.torn_wal_end = True, (1, 100)
+    patroni = Mock(call_api=AsyncMock(return_value="{}"))
+    replica = PatroniReplica(settings, patroni, Mock(), Mock(), guard, Mock(), Mock(), "")
+    wal = WalState(
+        is_primary=True,
+        timeline=2,
+        flush_lsn=200,
+        replay_lsn=200,
+        has_had_follower=has_had_follower,
+    )
+    installation = Installation(0, None)
+    peers = {source: InstanceStatus(installation, 1, wal, was_force_promoted=was_force_promoted)}
+    if not is_absent:
+        peers[other] = InstanceStatus(installation, 1, None)
+
+    is_cloned = await replica._check_failed_starts(source, peers)
+
+    assert is_cloned == (has_had_follower or (is_absent and was_force_promoted))
+    assert guard.awaits_follower != is_cloned

@@ -64,6 +64,7 @@ class DataGuard:
         self.is_damaged = False
         self.torn_wal_end: tuple[int, int] | None = None
         self.awaits_follower = False
+        self.was_force_promoted = False
         self.start_count = 0
         """The starts since PostgreSQL last answered."""
         self._settings = settings

@@ -195,6 +195,7 @@ class PatroniReplica:
         if own.wal is None or not await self._reserve_timeline(own.wal):
             return False
         self._force_file.unlink(missing_ok=True)
+        self._guard.was_force_promoted = verdict is not PromotionVerdict.APPROVED
         if own.has_unlogged_data:
             await self._wal_reader.change_setting("recovery_end_command", RESTORE_COMMAND)
         else:
@@ -306,8 +307,9 @@ class PatroniReplica:
     async def _check_failed_starts(self, source: InstanceAddress, peers: PeerStatuses) -> bool:
         """The cause may be outside the data directory, so every other instance must be ready."""
         if self._guard.torn_wal_end:
-            if len(peers) < len(self._settings.list_peers()):
-                self._guard.awaits_follower = False  # It may be the only possible follower.
+            if peers[source].was_force_promoted and len(peers) < len(self._settings.list_peers()):
+                # The operator has given up the absent ones, so it may be the only follower.
+                self._guard.awaits_follower = False
             elif not self._guard.check_follower(source.sql_address, peers):
                 return False
         ready_count = sum(peer.is_ready for peer in peers.values())

@@ -114,6 +114,7 @@ class InstanceStatus(Struct, frozen=True):
     tablespace_identities: frozenset[str] = frozenset()
     torn_wal_end: tuple[int, int] | None = None  # if a power loss can explain `is_damaged`
     has_responsive_disk: bool = False  # No recent write to it was slow.
+    was_force_promoted: bool = False  # Its latest promotion needed the operator's override.
 
     @property
     def is_empty(self) -> bool:

@@ -127,8 +127,14 @@ class Supervisor:
             tablespace_identities=self._identify_tablespaces(),
             torn_wal_end=self._guard.torn_wal_end if self._guard else None,
             has_responsive_disk=self._disk_probe.is_responsive,
+            was_force_promoted=self._guard is not None and self._guard.was_force_promoted,
         )
-        if wal is None:
+        if status.awaits_follower and not status.is_ready:
+            self._problem = (
+                "this instance keeps its data until another standby has followed the primary; "
+                "start the absent instances, even with an empty directory"
+            )
+        elif wal is None:
             problem = self._guard.tablespace_problem if self._guard else None
             self._problem = problem or "PostgreSQL does not accept connections"
         else:
