@@ -44,7 +44,7 @@ from tenantshift.postgres.instance.tablespace_stamps import (
 from tenantshift.postgres.instance.tablespaces import identify_directory
 from tenantshift.postgres.instance.wal_reader import WalReader
 from tenantshift.postgres.programs import find_server_directory
-from tenantshift.protocol.errors import RefusedError, UnavailableError
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError, UnavailableError
 from tenantshift.protocol.postgres import SUPERUSER_ROLE
 from tenantshift.runtime.child_process import ServiceDirectory, write_service_file
 from tenantshift.runtime.data_directory import create_directory, sync_directory
@@ -479,9 +479,8 @@ class Supervisor:
                 status.installation.ended_incarnation > self._installation.ended_incarnation
             )
             if (is_expected or may_rejoin) and has_all_commits(status, timeline, statuses, count):
-                self._erase_data(
-                    status.installation, find_copy_source(peers) or self._files.read_copy_source()
-                )
+                source = self._choose_copy_source(status.installation, peers)
+                self._erase_data(status.installation, source)
                 return status.system_identifier
         self._needs_clone = False
         if system_identifier:
@@ -495,6 +494,18 @@ class Supervisor:
                 )
             await self._initialize_data()
         return self._files.read_system_identifier()
+
+    def _choose_copy_source(
+        self, installation: Installation, peers: PeerStatuses
+    ) -> CopySource | None:
+        """A superseded primary that still runs must not lower the stored position."""
+        source = find_copy_source(peers)
+        if source and installation.satisfies_request(self._installation):
+            with contextlib.suppress(InvalidRequestError):  # `source` replaces a corrupt file.
+                stored = self._files.read_copy_source()
+                if stored and stored.position > source.position:
+                    return stored
+        return source or self._files.read_copy_source()
 
     async def _initialize_data(self) -> None:
         staging, password_file = self._directory.path / "staging", self._directory.path / "password"

@@ -1,0 +1,55 @@
+"""An instance that restarts during a clone keeps the position for which it was erased."""
+
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.postgres.instance.settings import (
+    CopySource,
+    Installation,
+    InstanceAddress,
+    InstanceStatus,
+    WalState,
+)
+from tenantshift.postgres.instance.supervisor import Supervisor
+
+PEER = InstanceAddress("peer", "peer:1", "peer:2")
+STORED_SOURCE = CopySource("source:2", (2, 300))
+
+
+async def prepare_data(directory, timeline, ended_incarnation):
+    supervisor = Supervisor(Mock(instances=(), major_version=None), Mock(), Mock(path=directory))
+    wal = WalState(
+        is_primary=True, is_verified=True, timeline=timeline, flush_lsn=400, replay_lsn=400
+    )
+    status = InstanceStatus(Installation(ended_incarnation, None), 1, wal)
+    supervisor._probe_peers = AsyncMock(return_value={PEER: status})
+    assert await supervisor._prepare_data(may_rejoin=False) == status.system_identifier
+
+
+@pytest.mark.parametrize(
+    ("timeline", "ended_incarnation", "expected_source"),
+    [
+        pytest.param(1, 0, STORED_SOURCE, id="superseded"),
+        pytest.param(3, 0, CopySource(PEER.sql_address, (3, 400)), id="promoted"),
+        pytest.param(1, 1, CopySource(PEER.sql_address, (1, 400)), id="rebuilt"),
+    ],
+)
+async def test_only_a_rebuild_lowers_the_stored_position(
+    tmp_path, timeline, ended_incarnation, expected_source
+):
+    files = DataFiles(tmp_path)
+    files.store_copy_source(STORED_SOURCE)
+
+    await prepare_data(tmp_path, timeline, ended_incarnation)
+
+    assert files.read_copy_source() == expected_source
+
+
+async def test_damaged_file_is_replaced(tmp_path):
+    (tmp_path / "copy-source.json").touch()
+
+    await prepare_data(tmp_path, 1, 0)
+
+    assert DataFiles(tmp_path).read_copy_source() == CopySource(PEER.sql_address, (1, 400))
