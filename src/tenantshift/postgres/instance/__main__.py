@@ -16,6 +16,7 @@ from tenantshift.runtime.process import ProcessContext, run_process
 async def serve_instance(settings: InstanceSettings, context: ProcessContext) -> None:
     with open_service_directory(settings.data_directory) as directory:
         supervisor = Supervisor(settings, context, directory)
+        await supervisor.load_installation()
         dispatcher = Dispatcher()
         dispatcher.register(ProbeInstance, supervisor.report_status)
         dispatcher.register(ReinstallInstance, supervisor.reinstall)

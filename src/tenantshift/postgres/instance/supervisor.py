@@ -19,6 +19,7 @@ from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.data_guard import DataGuard, erase_tablespaces, find_copy_source
 from tenantshift.postgres.instance.disk_watchdog import DiskProbe, DiskWatchdog
 from tenantshift.postgres.instance.erasure import DataEraser
+from tenantshift.postgres.instance.installation_file import fetch_installation
 from tenantshift.postgres.instance.parameters import build_parameters, format_flags
 from tenantshift.postgres.instance.patroni import Patroni
 from tenantshift.postgres.instance.pid_file import replace_stale_pid
@@ -78,9 +79,6 @@ class Supervisor:
         self._eraser = DataEraser(directory.path)
         self._installation_file = directory.path / "installation.json"
         self._installation = Installation(0, settings.major_version)
-        if self._installation_file.exists():
-            contents = self._installation_file.read_bytes()
-            self._installation = decode_stored_json(contents, Installation, self._installation_file)
         self._requested_installation = self._installation
         self._wal_reader = WalReader(
             settings.get_own_address().sql_address, context.get_credentials
@@ -94,6 +92,22 @@ class Supervisor:
         )
         self._problem: str | None = "PostgreSQL has not started"
         self._task: asyncio.Task[None] | None = None
+
+    async def load_installation(self) -> None:
+        """Call this before serving requests, whose replies depend on the installation."""
+        path = self._installation_file
+        if not path.exists():
+            return
+        try:
+            installation = decode_stored_json(path.read_bytes(), Installation, path)
+        except InvalidRequestError as error:
+            logger.warning("installation_not_loaded", error=str(error))
+            identifier, peers = self._files.read_system_identifier(), self._settings.list_peers()
+            if not (fetched := await fetch_installation(identifier, len(peers), self._probe_peers)):
+                raise
+            self._store_installation(fetched)
+        else:
+            self._installation = self._requested_installation = installation
 
     def check_health(self) -> None:
         if (
