@@ -92,6 +92,9 @@ def test_old_primary_whose_flushed_wal_is_zeroed_to_its_end_is_cloned(create_clu
             "DELETE FROM note; CREATE TABLE filler (body text); "
             "INSERT INTO filler SELECT repeat('x', 1900) FROM generate_series(1, 4000)"
         )
+        # A stored position in the first 40 bytes of a page would count as unknown.
+        connection.execute("SELECT pg_switch_wal()")
+        connection.execute("SELECT pg_logical_emit_message(true, '', '')")
         lsn = parse_lsn(fetch_value(connection, "SELECT pg_current_wal_flush_lsn()"))
     wait_until(lambda: files.read_flush_lsn(int(name[:8], 16)) >= lsn, "the position is stored")
     crash_instances(primary)
