@@ -11,7 +11,7 @@ a candidate that has as much, and is erased only once a standby follows the new 
 them have kept running to be sure of every commit. Otherwise it is still cloned, because damage looks the same.
 
 **Cost.** In that last case, a record that was really damaged after the stored position is taken for the end of the WAL, and the new primary can have
-uncommitted changes. That position is 0.5 to 1.5 s old; see [torn-3](torn-3-unsynced-flush-position.md).
+uncommitted changes. That position is up to 0.5 s old; see [torn-3](torn-3-unsynced-flush-position.md).
 [torn-1](torn-1-torn-primary-is-never-cloned.md) and [torn-2](torn-2-damage-passes-for-a-torn-write.md) narrowed this fix.
 
 **Test.** tests/postgres/test_torn_wal.py, tests/unit/postgres/test_witness_rules.py and

@@ -6,6 +6,7 @@ The operator forced the promotion of the other, which then committed nothing, be
 **Cause.** Since [audit-1](audit-1-torn-wal-write.md), such an instance was erased only once a standby had followed the new primary. It was the only one that could.
 
 **Fix.** It waits for a follower only while all instances answer. Otherwise it is cloned like any damaged instance.
+[synced-1](synced-1-brief-absence.md) limited this to forced promotions.
 
 **Cost.** While an instance is absent, the new primary can have the only copy of recent commits until the clone is complete.
 A forced promotion also gives up commits that only the torn instance and absent ones have. Both were so before audit-1.

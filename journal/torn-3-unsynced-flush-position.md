@@ -7,9 +7,9 @@ was zeroed. That primary was promoted, and an uncommitted `DELETE` removed 20 ac
 not synced, so the power loss made it seconds old.
 
 **Fix.** A task of the supervisor syncs the file after each write. Undoing audit-1 was the alternative, but a torn write is the ordinary
-result of a power loss, and damage within the last half second is not. That window remains, and grows on a slow disk or
-[while a standby hangs](synced-2-late-flush-position.md).
+result of a power loss, and damage within the last half second is not. That window remains, and grows on a slow disk.
+It also grew [while a standby hung](synced-2-late-flush-position.md).
 
 **Cost.** Two syncs a second on each primary with standbys.
 
-**Test.** tests/postgres/test_flush_position.py.
+**Test.** tests/postgres/test_flush_position.py. The window is an expected failure in tests/postgres/test_wal_damage.py.
