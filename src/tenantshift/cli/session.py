@@ -135,6 +135,10 @@ class CommandSession:
                     problems.append(f"{name} does not start: {error}")
                 elif "the disk of" in str(error):
                     problems.append(f"{name} is stalled: {error}. Next: repair that disk")
+                elif "has followed the primary" in str(error):
+                    problems.append(
+                        f"{name} waits: {error}. Next: start the absent instances, even empty"
+                    )
         return problems
 
     def confirm_action(self, question: str, *, assume_yes: bool) -> None:

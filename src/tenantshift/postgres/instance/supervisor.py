@@ -144,10 +144,7 @@ class Supervisor:
             was_force_promoted=self._guard is not None and self._guard.was_force_promoted,
         )
         if status.awaits_follower and not status.is_ready:
-            self._problem = (
-                "this instance keeps its data until another standby has followed the primary; "
-                "start the absent instances, even with an empty directory"
-            )
+            self._problem = "it keeps its data until another standby has followed the primary"
         elif wal is None:
             problem = self._guard.tablespace_problem if self._guard else None
             self._problem = problem or "PostgreSQL does not accept connections"
