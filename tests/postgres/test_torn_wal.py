@@ -30,6 +30,8 @@ from tests.postgres.replicated_server import (
 from tests.postgres.support import connect_to_instance, fetch_value, is_primary_instance
 
 SECTOR_BYTES = 512
+PAGE_BYTES = 8192
+MAX_PAGE_HEADER_BYTES = 40
 MARKER = "<torn>"
 
 
@@ -40,8 +42,10 @@ def crash_during_wal_write(cluster, primary, synchronous_commit="local"):
         connection.execute(f"SET synchronous_commit = {synchronous_commit}")
         # The stored position must be in the last segment, and not at the start of a page.
         connection.execute("SELECT pg_switch_wal()")
-        connection.execute("SELECT pg_logical_emit_message(true, '', '')")
-        name, lsn = connection.execute(query).fetchone()
+        lsn = "0/0"
+        while parse_lsn(lsn) % PAGE_BYTES <= MAX_PAGE_HEADER_BYTES:  # The agents write too.
+            connection.execute("SELECT pg_logical_emit_message(true, '', '')")
+            name, lsn = connection.execute(query).fetchone()
         connection.execute(f"SELECT pg_logical_emit_message(true, '', repeat('{MARKER}', 4000))")
     crash_instances(primary)
     files = DataFiles(primary.data_directory)
@@ -135,6 +139,8 @@ def test_primary_with_a_torn_write_is_kept_while_a_standby_is_briefly_paused(cre
     crash_instances(lagging)
     insert_row(cluster, tenant)
     find_patroni(candidate).suspend()
+    agents = [cluster.get_process(f"db-0-{index}") for index in range(2)]
+    crash_instances(*agents)  # The candidate would acknowledge their commits after the torn record.
     crash_during_wal_write(cluster, primary, synchronous_commit="on")
     crash_instances(candidate)
     expire_leader_lock(cluster, primary)
@@ -144,8 +150,8 @@ def test_primary_with_a_torn_write_is_kept_while_a_standby_is_briefly_paused(cre
     wait_until(lambda: "force-promotion" in read_lagging_log(), f"{lagging} is detached")
     find_patroni(lagging).suspend()  # The instance is a witness, but follows no primary.
     expire_leader_lock(cluster, lagging)
-    candidate.start()
-    primary.start()
+    for process in (candidate, primary, *agents):
+        process.start()
     wait_until(lambda: "waits_for_a_follower" in read_primary_log(), f"{candidate} is promoted")
 
     with lagging.keep_paused():
