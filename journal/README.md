@@ -177,6 +177,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [connector-4: An idle client kept its tenant from moving](connector-4-idle-linked-client.md)
 - [connector-5: A library block's snapshot preceded its first statement](connector-5-early-snapshot.md)
 - [conversion-1: The rewrite of an unlogged GiST index stopped a server's writes](conversion-1-gist-rewrite-outage.md)
+- [A superseded primary lowered an erased instance's stored position](copy-source-lowered.md)
 - [core-1: A deposed primary answers 412](core-1-stale-refusal.md)
 - [core-2: A primary that cannot flush is never replaced](core-2-failing-flush.md)
 - [core-3: A paused worker stops every write](core-3-paused-worker.md)
