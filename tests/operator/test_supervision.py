@@ -13,7 +13,7 @@ import psutil
 import pytest
 
 import tenantshift
-from tenantshift.cli.commands.cluster import _restart_exited_processes
+from tenantshift.cli.commands.cluster import _restart_exited_processes, stop_fleet
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import read_deployment
 from tenantshift.launcher.processes import find_processes, is_process_running, stop_processes
@@ -158,3 +158,20 @@ def test_down_during_a_restart_by_the_supervisor_holds(cluster, monkeypatch):
 
     assert not find_processes(state)
     assert state.list_stopped_names() == {process.name for process in cluster.get_processes()}
+
+
+def test_down_of_one_process_stops_it_if_the_supervisor_has_just_restarted_it(cluster, monkeypatch):
+    def mark_stopped_after_restart(state, names):
+        _restart_exited_processes(Mock(state=state))
+        assert process.is_running()
+        mark_stopped(state, names)
+
+    cluster.start()
+    state, mark_stopped = StateDirectory(cluster.state_directory), StateDirectory.mark_stopped
+    process = cluster.get_processes("app_server")[0]
+    process.kill()
+    monkeypatch.setattr(StateDirectory, "mark_stopped", mark_stopped_after_restart)
+
+    stop_fleet(Mock(state=state), [process.name])
+
+    assert process.name not in find_processes(state)

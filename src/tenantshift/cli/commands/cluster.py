@@ -217,6 +217,7 @@ def stop_fleet(session: CommandSession, selection: ProcessesArgument = None) -> 
         names = _select_processes(session, [name for name in selection if name not in running])
         names += [name for name in selection if name in running]
         session.state.mark_stopped(names)
+        running = find_processes(session.state)  # `supervise` may have restarted one meanwhile.
         running = {name: running[name] for name in names if name in running}
     else:
         for supervisor in find_outdated_supervisors(session.state):
