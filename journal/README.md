@@ -446,6 +446,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [synced-2: While a standby hangs, the stored flush position is 1.5 s old](synced-2-late-flush-position.md)
 - [A failed writeback is invisible before Linux 5.8](syncfs-on-old-kernels.md)
 - [tools-1: `catalog restore` brought back maintenance windows that were cleared](tools-1-restored-windows.md)
+- [tools-2: After a catalog recovery, a repeated deletion erased a later tenant of that name](tools-2-namesake-after-a-recovery.md)
+- [tools-4: `supervise` could still undo `down NAME`](tools-4-down-of-one-process.md)
 - [torn-1: After `force-promotion`, a torn former primary was never cloned](torn-1-torn-primary-is-never-cloned.md)
 - [torn-2: Damage far before the stored flush position passed for a torn write](torn-2-damage-passes-for-a-torn-write.md)
 - [torn-3: After a power loss, WAL damage passed for a torn write](torn-3-unsynced-flush-position.md)

@@ -68,8 +68,10 @@ def bound_first_epoch(previous: Placement, live_epoch: int, deleted_epoch: int =
     """
     if not previous.server or deleted_epoch >= previous.first_epoch:
         previous = replace(previous, adopted_database=None)
-    if previous.server:
+    if previous.server and previous.epoch == live_epoch:
         return previous
+    if previous.server:  # The catalog has lost a move, or a deletion and a creation.
+        return replace(previous, recovered_epoch=live_epoch)
     min_first_epoch = max(previous.epoch, deleted_epoch) + 1
     return replace(previous, first_epoch=live_epoch, min_first_epoch=min_first_epoch)
 

@@ -150,6 +150,7 @@ class Placement(Record, frozen=True, kw_only=True, gc=False):
     epoch: int = 0
     first_epoch: int = 1  # higher if an earlier tenant of this name was deleted
     min_first_epoch: int | None = None  # if set, `first_epoch` is only an upper bound
+    recovered_epoch: int = 0  # set by a recovery: a lower epoch may be an earlier tenant's
     last_epoch: int = 0
     workflow_id: str | None = None  # the open move, creation or deletion
     pinned: bool = False

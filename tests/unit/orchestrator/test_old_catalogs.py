@@ -120,6 +120,34 @@ async def test_backup_restores_lost_windows_but_not_cleared_ones(region):
     assert (await region.call("region_admin.get_region")).windows == windows
 
 
+@pytest.mark.parametrize("source", ["old catalog", "old backup", "current backup"])
+@simulate
+async def test_repeated_deletion_spares_a_namesake_after_a_recovery(region, source):
+    epoch = (await region.call("tenants.get_tenant", "t3")).epoch
+    snapshot = region.fleet.catalog.snapshot_disk()
+    page = await region.call_with_core(backup.read_backup_page, None)
+    await region.call("tenants.delete_tenant", "t3", epoch)
+    await region.create_tenant("t3", server="db-0")
+    if source == "current backup":
+        page = await region.call_with_core(backup.read_backup_page, None)
+    region.kill("db-0")
+    region.restart_catalog(snapshot if source == "old catalog" else None)
+    await asyncio.sleep(5)
+    if source != "old catalog":
+        await region.fleet.retry_admin_call(lambda api: backup.restore_backup_page(api.core, page))
+    region.start("db-0")
+    await region.wait_for_recovery()
+    await region.wait_for_tenant("t3", server="db-0")
+
+    with pytest.raises(RefusedError, match="cannot tell whether"):
+        await region.call("tenants.delete_tenant", "t3", epoch)
+
+    namesake = await region.call("tenants.get_tenant", "t3")
+    await region.call("tenants.delete_tenant", "t3", namesake.epoch)
+    with pytest.raises(TenantNotFoundError):
+        await region.call("tenants.get_tenant", "t3")
+
+
 @simulate
 async def test_empty_catalog_does_not_deny_a_server_to_its_removal(region):
     region.kill("db-0")

@@ -229,14 +229,14 @@ class TenantAdmin:
 
 
 def _check_not_recreated(name: str, placement: Placement, epoch: int) -> None:
-    if placement.min_first_epoch and placement.min_first_epoch <= epoch < placement.first_epoch:
+    if epoch < min(placement.first_epoch, placement.min_first_epoch or placement.first_epoch):
+        raise PreconditionFailedError(f"tenant {name} was created again after {epoch=}")
+    if epoch < max(placement.first_epoch, min(placement.recovered_epoch, placement.epoch)):
         raise RefusedError(
             f"the catalog was rebuilt, and cannot tell whether {epoch=} belongs to this tenant "
             f"{name} or to an earlier one. Check the tenant, and repeat the request with "
             f"epoch={placement.epoch}"
         )
-    if placement.first_epoch > epoch:
-        raise PreconditionFailedError(f"tenant {name} was created again after {epoch=}")
 
 
 def _build_creation_request(spec: admin.TenantSpec) -> CreationRequest:

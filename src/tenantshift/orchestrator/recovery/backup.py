@@ -129,7 +129,11 @@ def _restore_tenants(
         restored = replace(current, last_epoch=max(current.last_epoch, backup.last_epoch))
         if backup.server and current.epoch == 0:  # This catalog has never routed the tenant.
             restored = replace(
-                restored, server=backup.server, epoch=backup.epoch, is_from_backup=True
+                restored,
+                server=backup.server,
+                epoch=backup.epoch,
+                recovered_epoch=backup.epoch,
+                is_from_backup=True,
             )
             begin_recovery(transaction, RECOVERY_REASON, new_identity)
         if restored.server and not (current.pinned or current.selector or current.has_pin_decision):
