@@ -167,12 +167,8 @@ def test_primary_with_a_torn_write_is_kept_while_a_standby_is_briefly_paused(cre
     assert_instances_have_rows(cluster, tenant, 1)
 
 
-@pytest.mark.parametrize("has_had_follower", [False, True])
-@pytest.mark.parametrize("was_force_promoted", [False, True])
-@pytest.mark.parametrize("is_absent", [False, True])
-async def test_torn_wal_is_replaced_without_a_follower_only_after_a_forced_promotion(
-    tmp_path, is_absent, was_force_promoted, has_had_follower
-):
+async def check_clone(tmp_path, is_absent, was_force_promoted, has_had_follower):
+    """Returns whether an instance with a torn write is cloned. `is_absent` is about a third."""
     source, other = (InstanceAddress(name, f"{name}:1", f"{name}:2") for name in ("a", "b"))
     settings = Mock(
         data_directory=tmp_path, is_asynchronous=False, list_peers=lambda: [source, other]
@@ -195,5 +191,23 @@ async def test_torn_wal_is_replaced_without_a_follower_only_after_a_forced_promo
 
     is_cloned = await replica._check_failed_starts(source, peers)
 
-    assert is_cloned == (has_had_follower or (is_absent and was_force_promoted))
     assert guard.awaits_follower != is_cloned
+    return is_cloned
+
+
+@pytest.mark.parametrize("has_had_follower", [False, True])
+@pytest.mark.parametrize("was_force_promoted", [False, True])
+@pytest.mark.parametrize("is_absent", [False, True])
+async def test_torn_wal_is_replaced_without_a_follower_only_after_a_forced_promotion(
+    tmp_path, is_absent, was_force_promoted, has_had_follower
+):
+    is_cloned = await check_clone(tmp_path, is_absent, was_force_promoted, has_had_follower)
+
+    assert is_cloned == (has_had_follower or (is_absent and was_force_promoted))
+
+
+@pytest.mark.xfail(reason="synced-1", strict=True, raises=AssertionError)
+async def test_torn_wal_is_kept_after_a_forced_promotion(tmp_path):
+    assert not await check_clone(
+        tmp_path, is_absent=True, was_force_promoted=True, has_had_follower=False
+    )
