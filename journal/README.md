@@ -448,6 +448,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [tools-1: `catalog restore` brought back maintenance windows that were cleared](tools-1-restored-windows.md)
 - [tools-2: After a catalog recovery, a repeated deletion erased a later tenant of that name](tools-2-namesake-after-a-recovery.md)
 - [tools-4: `supervise` could still undo `down NAME`](tools-4-down-of-one-process.md)
+- [tools-5: A library block that ran `COMMIT` or `ROLLBACK` itself kept unconfirmed reads](tools-5-block-with-sql-commit.md)
 - [torn-1: After `force-promotion`, a torn former primary was never cloned](torn-1-torn-primary-is-never-cloned.md)
 - [torn-2: Damage far before the stored flush position passed for a torn write](torn-2-damage-passes-for-a-torn-write.md)
 - [torn-3: After a power loss, WAL damage passed for a torn write](torn-3-unsynced-flush-position.md)

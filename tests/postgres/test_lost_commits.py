@@ -131,8 +131,8 @@ def raise_rollback():
     raise psycopg.Rollback
 
 
-@pytest.mark.parametrize("rolls_back", [False, True])
-async def test_library_block_that_reads_an_unreplicated_row_fails(create_cluster, rolls_back):
+@pytest.mark.parametrize("ending", ["none", "exception", "COMMIT", "ROLLBACK"])
+async def test_library_block_that_reads_an_unreplicated_row_fails(create_cluster, ending):
     cluster = create_server(create_cluster, 2)
     tenant = create_tenant(cluster)
     primary, _ = get_instances(cluster)
@@ -142,8 +142,10 @@ async def test_library_block_that_reads_an_unreplicated_row_fails(create_cluster
             disconnect_standbys(primary, writer)
             writer.execute("INSERT INTO note DEFAULT VALUES")
         assert await (await connection.execute(COUNT_QUERY)).fetchone() == (1,)
-        if rolls_back:
+        if ending == "exception":
             block.callback(raise_rollback)
+        elif ending != "none":
+            await connection.execute(ending)
 
         with pytest.raises(psycopg.OperationalError):
             await block.aclose()
@@ -159,5 +161,9 @@ async def test_explicit_rollback_ends_a_library_block_without_an_error(create_cl
                 with contextlib.suppress(psycopg.errors.DivisionByZero):
                     await connection.execute(statement)
                 raise psycopg.Rollback
+        for statement in ("ROLLBACK", "COMMIT"):
+            async with client.begin_transaction(tenant) as connection:
+                await connection.execute("INSERT INTO note DEFAULT VALUES")
+                await connection.execute(statement)
         with connect_to_server(cluster, "db-0", tenant) as observer:
             assert fetch_value(observer, "SELECT pg_try_advisory_lock(%s)", CUTOVER_LOCK_KEY)

@@ -81,7 +81,9 @@ async def _run_confirmed_transaction(connection: Connection) -> AsyncIterator[No
                 cursor = await execute_own_query(connection, _LAST_STATEMENTS, prepare=False)
                 if cursor.rowcount:
                     timeout.enter_context(abort_after_timeout(connection, DEFAULT_TIMEOUT_SECONDS))
-            else:
+            else:  # The block has run `COMMIT` or `ROLLBACK`, which confirms no read.
+                with abort_after_timeout(connection, DEFAULT_TIMEOUT_SECONDS):
+                    await execute_own_query(connection, CONFIRM_PRIMARY, prepare=False)
                 await execute_own_query(connection, _UNLOCK_STATEMENT, prepare=False)
             rollback.pop_all()
             await _commit_transaction(connection, transaction.pop_all())
