@@ -12,6 +12,7 @@ from tenantshift.postgres.hba_rules import reject_database
 from tenantshift.postgres.hosts import build_connection_parameters, connect_with_timeout
 from tenantshift.postgres.login_block import LoginBlock
 from tenantshift.postgres.quoting import quote_identifier
+from tenantshift.postgres.replication_block import set_replication_blocked
 from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import add_external_server, run_external_server
 from tests.postgres.support import create_postgres_cluster, fetch_value, get_standby_agent
@@ -211,6 +212,21 @@ async def test_hba_rule_rejects_only_its_database(instance, name):
         await admit_clients(session)
     assert is_open(instance, quote(name))
     assert path.read_bytes() == rules
+
+
+@pytest.mark.parametrize("line_end", [b"\r\n", b" \t\n"], ids=["crlf", "trailing-whitespace"])
+async def test_hba_rules_are_removed_after_an_editor_has_changed_the_line_ends(instance, line_end):
+    rules = (path := instance.pgdata / "pg_hba.conf").read_bytes()
+    async with open_session(instance) as session:
+        await reject_database(session, "locked")
+        await set_replication_blocked(session, is_blocked=True)
+        path.write_bytes(path.read_bytes().replace(b"\n", line_end))
+
+        await admit_clients(session)
+        await set_replication_blocked(session, is_blocked=False)
+
+    assert path.read_bytes() == rules.replace(b"\n", line_end)
+    assert is_open(instance, "locked")
 
 
 def test_new_generation_keeps_the_session_that_resolves_a_prepared_grant(create_cluster):

@@ -9,13 +9,14 @@ from tenantshift.postgres.session import SqlError, SqlSession
 POLL_INTERVAL_SECONDS = 0.01
 
 _DATABASE_COMMENT = "tenantshift-database-"
+_LINE_END = "[[:space:]]*$"  # An editor may have saved the file with CRLF line ends.
 _FILE_QUERY = """
 SELECT path, position(convert_to(%s, 'UTF8') IN pg_read_binary_file(path)) > 0, pg_conf_load_time()
 FROM current_setting('hba_file') path
 """
 _DATABASES_QUERY = f"""
 SELECT (regexp_matches(encode(pg_read_binary_file(current_setting('hba_file')), 'escape'),
-    '# {_DATABASE_COMMENT}((?:[0-9a-f][0-9a-f])+)$', 'gn'))[1]
+    '# {_DATABASE_COMMENT}((?:[0-9a-f][0-9a-f])+){_LINE_END}', 'gn'))[1]
 """
 _ERROR_QUERY = "SELECT min(error) FROM pg_hba_file_rules"
 
@@ -32,7 +33,7 @@ async def set_hba_rule(
     if has_rule == is_present:
         return
     insertions = ["1i " + line.replace("\\", "\\\\") for line in (rule, local_rule) if line]
-    scripts = insertions * is_present + [f"/ all reject #{rule.rpartition('#')[2]}$/d"]
+    scripts = insertions * is_present + [f"/ all reject #{rule.rpartition('#')[2]}{_LINE_END}/d"]
     options = " ".join(f"-e {shlex.quote(script)}" for script in scripts)
     # The lock orders the edits of different rules. A host without `flock` does without it.
     program = (
