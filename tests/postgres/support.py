@@ -67,7 +67,8 @@ def connect_to_server(cluster, server, database="postgres", user="postgres", **p
 
 
 def connect_to_tenant(cluster, tenant, **parameters):
-    url = cluster.get_tenants()[tenant]["connection_url"]
+    """A tenant is listed without its URL while no agent of its server answers."""
+    url = wait_until(lambda: cluster.get_tenants()[tenant]["connection_url"], f"{tenant} has a URL")
     return connect_to_url(url, **{"password": get_password(cluster)} | parameters)
 
 

@@ -1,7 +1,7 @@
 """The tenant list while a server does not answer."""
 
 from tests.postgres.poolers import pause_processes
-from tests.postgres.support import create_postgres_cluster
+from tests.postgres.support import connect_to_tenant, create_postgres_cluster, fetch_value
 
 
 def test_tenant_is_listed_while_its_agents_are_paused(create_cluster):
@@ -12,3 +12,15 @@ def test_tenant_is_listed_while_its_agents_are_paused(create_cluster):
         view = cluster.get_tenants()[tenant]
 
     assert (view["server"], view["size_bytes"], view["connection_url"]) == ("db-0", None, None)
+
+
+def test_connection_helper_waits_for_a_url(create_cluster, monkeypatch):
+    cluster = create_postgres_cluster(create_cluster, 1, app_server_count=0)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    listings, get_tenants = [{tenant: {"connection_url": None}}], cluster.get_tenants
+    monkeypatch.setattr(
+        cluster, "get_tenants", lambda: listings.pop() if listings else get_tenants()
+    )
+
+    with connect_to_tenant(cluster, tenant) as connection:
+        assert fetch_value(connection, "SELECT current_database()") == tenant
