@@ -151,6 +151,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [ci-20: A test's elapsed time omitted a commit](ci-20-start-time-after-setval.md)
 - [ci-21: Three more tests could lose their paused agent to a takeover](ci-21-takeover-in-three-more-pauses.md)
 - [ci-22: Tests gave a creation, an adoption or a move's submission only 5 s](ci-22-short-timeout-for-creations.md)
+- [ci-23: The tests' connection helper failed while no agent answered](ci-23-tenant-without-a-url.md)
 - [ci-30: A fast token rotation sent a token that the orchestrator had not yet read](ci-30-token-sent-before-its-reload.md)
 - [ci-31: The garbage of earlier simulations stalled a test](ci-31-garbage-collection-pause.md)
 - [clients-1: A cutover terminates library blocks](clients-1-terminated-blocks.md)
