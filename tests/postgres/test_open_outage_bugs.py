@@ -18,10 +18,12 @@ from tests.postgres.poolers import (
     open_mock_source,
 )
 from tests.postgres.support import (
+    connect_to_pooler_console,
     connect_to_server,
     connect_to_tenant,
     create_postgres_cluster,
     fetch_value,
+    get_password,
     get_standby_agent,
 )
 from tests.postgres.test_dependent_sessions import assert_pipelined_batch_ends
@@ -151,3 +153,25 @@ def test_session_keeps_its_pipelined_batch_without_cap_sys_ptrace(cluster, tenan
     argv = ["setpriv", "--bounding-set=-sys_ptrace", DEFAULT_EXECUTABLE, "up", cluster.fleet_file]
     subprocess.run(argv, cwd=cluster.directory, env=cluster.environment, check=True)
     assert_pipelined_batch_ends(cluster, tenant, "db-1")
+
+
+@pytest.mark.xfail(reason="client-1", raises=AssertionError)
+def test_pgbouncer_that_starts_during_a_cutover_delays_logins(create_cluster):
+    def is_console_answering():
+        with contextlib.suppress(psycopg.OperationalError), connect_to_pooler_console(cluster):
+            return True
+
+    moves = {"max_write_pause_ms": 100_000}
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, moves=moves)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    url = cluster.get_tenants()[tenant]["connection_url"]
+    connect_to_tenant(cluster, tenant).close()
+    cluster.run_json("down", POOLER)
+    with connect_to_server(cluster, "db-0", tenant) as direct, direct.transaction():
+        cluster.start_operation("move", tenant, "--to=db-1", "--strategy=dump")
+        wait_until(lambda: not accepts_connections(cluster, "db-0", tenant), "the fence waits")
+        cluster.get_process(POOLER).start()
+        wait_until(is_console_answering, "PgBouncer has started")
+        with pytest.raises(psycopg.OperationalError) as error:
+            psycopg.connect(url, password=get_password(cluster), connect_timeout=5).close()
+    assert isinstance(error.value, psycopg.errors.ConnectionTimeout), error.value

@@ -1,5 +1,6 @@
 """A power loss can leave a primary's last WAL write incomplete. That is not a damaged disk."""
 
+import contextlib
 import os
 import time
 from unittest.mock import AsyncMock, Mock
@@ -131,10 +132,8 @@ def test_torn_write_without_a_stored_flush_position_loses_no_commit(create_clust
     assert promoted == primary, f"{promoted} lacks the commit"
 
 
-@pytest.mark.extended
-def test_primary_with_a_torn_write_is_kept_while_a_standby_is_briefly_paused(create_cluster):
-    cluster = create_server(create_cluster)
-    tenant = create_tenant(cluster)
+def promote_without_a_follower(cluster, tenant):
+    """Returns the former primary, which has a torn write, the new one, and a detached standby."""
     primary, candidate, lagging = get_instances(cluster)
     crash_instances(lagging)
     insert_row(cluster, tenant)
@@ -145,7 +144,6 @@ def test_primary_with_a_torn_write_is_kept_while_a_standby_is_briefly_paused(cre
     crash_instances(candidate)
     expire_leader_lock(cluster, primary)
     read_lagging_log, read_primary_log = watch_log(lagging), watch_log(primary)
-    control_file = DataFiles(primary.data_directory).pgdata / "global/pg_control"
     lagging.start()
     wait_until(lambda: "force-promotion" in read_lagging_log(), f"{lagging} is detached")
     find_patroni(lagging).suspend()  # The instance is a witness, but follows no primary.
@@ -153,6 +151,30 @@ def test_primary_with_a_torn_write_is_kept_while_a_standby_is_briefly_paused(cre
     for process in (candidate, primary, *agents):
         process.start()
     wait_until(lambda: "waits_for_a_follower" in read_primary_log(), f"{candidate} is promoted")
+    return primary, candidate, lagging
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="synced-1", raises=AssertionError)
+def test_commits_resume_if_the_other_standby_dies_before_it_follows(create_cluster):
+    cluster = create_server(create_cluster)
+    _, candidate, lagging = promote_without_a_follower(cluster, create_tenant(cluster))
+
+    crash_instances(lagging)
+
+    query = "SELECT count(*) FROM pg_stat_replication WHERE sync_state IN ('quorum', 'sync')"
+    with connect_to_instance(cluster, candidate) as connection:
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: fetch_value(connection, query), "a synchronous standby", 30)
+        assert fetch_value(connection, query), f"no standby confirms the commits of {candidate}"
+
+
+@pytest.mark.extended
+def test_primary_with_a_torn_write_is_kept_while_a_standby_is_briefly_paused(create_cluster):
+    cluster = create_server(create_cluster)
+    tenant = create_tenant(cluster)
+    primary, candidate, lagging = promote_without_a_follower(cluster, tenant)
+    control_file = DataFiles(primary.data_directory).pgdata / "global/pg_control"
 
     with lagging.keep_paused():
         deadline = time.monotonic() + 15

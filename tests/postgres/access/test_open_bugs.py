@@ -9,7 +9,7 @@ import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
-from tests.postgres.access.tenants import SOURCE, TARGET, AdoptedTenant, can_log_in
+from tests.postgres.access.tenants import LOGIN, SOURCE, TARGET, AdoptedTenant, can_log_in
 from tests.postgres.poolers import get_pooler_address
 from tests.postgres.support import (
     connect_to_server,
@@ -117,3 +117,30 @@ def test_prepared_grant_does_not_prevent_the_unfreeze(create_cluster):
         wait_until(lambda: tenant.execute(SOURCE, query), "the freeze ends", timeout_seconds=15)
     finally:
         tenant.execute(SOURCE, "ROLLBACK PREPARED 'grant'")
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="client-3", raises=TimeoutError)
+@pytest.mark.parametrize(
+    "change",
+    [
+        "REVOKE CONNECT ON DATABASE {0} FROM {0}_app",
+        f"ALTER ROLE {{0}}_app RENAME TO {{0}}_old; CREATE ROLE {{0}}_app {LOGIN}",
+    ],
+    ids=["revocation", "namesake"],
+)
+def test_role_without_connect_gets_no_pooled_session(tenant, change):
+    def can_query():
+        return not try_pooled_login(tenant, f"{tenant.name}_app", "first", connect_timeout=5)
+
+    tenant.execute(
+        SOURCE,
+        f"CREATE ROLE {{0}}_app {LOGIN}",
+        "REVOKE CONNECT ON DATABASE {0} FROM PUBLIC",
+        "GRANT CONNECT ON DATABASE {0} TO {0}_app",
+    )
+    wait_until(can_query, "PgBouncer admits the role")
+
+    tenant.execute(SOURCE, change)
+
+    wait_until(lambda: not can_query(), "PgBouncer rejects the role", 15)

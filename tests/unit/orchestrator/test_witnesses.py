@@ -5,11 +5,13 @@ import operator
 
 import pytest
 
+from tenantshift.orchestrator.recovery import backup
 from tenantshift.orchestrator.recovery.unexpected_copies import revive_unexpected_copy
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import OutcomeUnknownError
 from tenantshift.protocol.types import CopyId
 from tests.unit.orchestrator.region import simulate
+from tests.unit.orchestrator.test_absent_servers import restore_backup
 from tests.unit.orchestrator.test_old_disks import get_roles, replace_disk, wait_for_problems
 
 
@@ -163,6 +165,30 @@ async def test_forgotten_servers_deletion_does_not_remove_a_later_namesake(regio
     assert (await region.list_routes()).get("acme") == ("db-0", 1)
     region.restart_catalog(None)
     await region.wait_for_recovery()
+    assert (await region.list_routes()).get("acme") == ("db-0", 1)
+
+
+@simulate
+async def test_deletion_after_a_move_does_not_remove_a_later_namesake(region):
+    """tools-6: neither the deleted epoch nor the backup's tombstone proves a copy obsolete."""
+    await region.create_tenant("acme", server="db-1")
+    await region.move_tenant("acme", "db-1", "db-2")
+    region.kill("db-0")
+    await region.call("tenants.delete_tenant", "acme")
+    page = await region.call_with_core(backup.read_backup_page, None)
+    region.kill("db-1", "db-2")
+    region.restart_catalog(None)
+    region.start("db-0")
+    await asyncio.sleep(30)
+    update = admin.RegionUpdate(moves_paused=False, forget_absent_servers=True)
+    await region.wait_for("region_admin.update_region", update)
+    await region.create_tenant("acme", server="db-0")
+    region.kill("db-0")
+    region.restart_catalog(None)
+    await asyncio.sleep(10)
+    await restore_backup(region, page)
+    region.start("db-")
+    await asyncio.sleep(60)
     assert (await region.list_routes()).get("acme") == ("db-0", 1)
 
 
