@@ -154,6 +154,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [ci-23: The tests' connection helper failed while no agent answered](ci-23-tenant-without-a-url.md)
 - [ci-30: A fast token rotation sent a token that the orchestrator had not yet read](ci-30-token-sent-before-its-reload.md)
 - [ci-31: The garbage of earlier simulations stalled a test](ci-31-garbage-collection-pause.md)
+- [client-1: A PgBouncer that starts during a cutover rejects the tenant's logins (open)](client-1-start-during-a-cutover.md)
+- [client-3: A role without `CONNECT` gets a pooled session (open)](client-3-pooled-session-after-revocation.md)
 - [clients-1: A cutover terminates library blocks](clients-1-terminated-blocks.md)
 - [clients-2: A session cutover pauses for 31 s and ends a transaction](clients-2-session-cutover.md)
 - [clients-3: A stale route writes to a released database](clients-3-released-database.md)
@@ -449,8 +451,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A failed writeback is invisible before Linux 5.8](syncfs-on-old-kernels.md)
 - [tools-1: `catalog restore` brought back maintenance windows that were cleared](tools-1-restored-windows.md)
 - [tools-2: After a catalog recovery, a repeated deletion erased a later tenant of that name](tools-2-namesake-after-a-recovery.md)
+- [tools-3: After `catalog restore`, a member from before a rebuild stops its server (open)](tools-3-restore-before-start.md)
 - [tools-4: `supervise` could still undo `down NAME`](tools-4-down-of-one-process.md)
 - [tools-5: A library block that ran `COMMIT` or `ROLLBACK` itself kept unconfirmed reads](tools-5-block-with-sql-commit.md)
+- [tools-6: A released tenant returns with its data from before a move (open)](tools-6-released-tenant-returns.md)
 - [torn-1: After `force-promotion`, a torn former primary was never cloned](torn-1-torn-primary-is-never-cloned.md)
 - [torn-2: Damage far before the stored flush position passed for a torn write](torn-2-damage-passes-for-a-torn-write.md)
 - [torn-3: After a power loss, WAL damage passed for a torn write](torn-3-unsynced-flush-position.md)

@@ -14,3 +14,4 @@ After a forced promotion, the new primary can still have the only copy of recent
 **Test.** `test_primary_with_a_torn_write_is_kept_while_a_standby_is_briefly_paused` and
 `test_torn_wal_is_replaced_without_a_follower_only_after_a_forced_promotion` in tests/postgres/test_torn_wal.py.
 The remainder after a forced promotion is an expected failure there. Removing it needs a clone beside the old data.
+So is the outage, in `test_commits_resume_if_the_other_standby_dies_before_it_follows`.
