@@ -147,11 +147,8 @@ async def test_restored_copy_of_a_deleted_tenant_is_kept_and_can_be_revived(regi
     await region.check_value()
 
 
-@simulate
-async def test_forgotten_servers_deletion_does_not_remove_a_later_namesake(region):
-    await region.create_tenant("acme", server="db-1")
-    region.kill("db-0")  # As a witness, it would keep the epoch from recurring.
-    await region.call("tenants.delete_tenant", "acme")
+async def create_namesake_after_catalog_loss(region):
+    """Forget db-1 and db-2, so that acme gets epoch 1 again on db-0."""
     region.kill("db-1", "db-2")
     region.restart_catalog(None)
     region.start("db-0")
@@ -159,6 +156,14 @@ async def test_forgotten_servers_deletion_does_not_remove_a_later_namesake(regio
     update = admin.RegionUpdate(moves_paused=False, forget_absent_servers=True)
     await region.wait_for("region_admin.update_region", update)
     await region.create_tenant("acme", server="db-0")
+
+
+@simulate
+async def test_forgotten_servers_deletion_does_not_remove_a_later_namesake(region):
+    await region.create_tenant("acme", server="db-1")
+    region.kill("db-0")  # As a witness, it would keep the epoch from recurring.
+    await region.call("tenants.delete_tenant", "acme")
+    await create_namesake_after_catalog_loss(region)
 
     region.start("db-1", "db-2")
     await region.wait_for_recovery()
@@ -176,13 +181,7 @@ async def test_deletion_after_a_move_does_not_remove_a_later_namesake(region):
     region.kill("db-0")
     await region.call("tenants.delete_tenant", "acme")
     page = await region.call_with_core(backup.read_backup_page, None)
-    region.kill("db-1", "db-2")
-    region.restart_catalog(None)
-    region.start("db-0")
-    await asyncio.sleep(30)
-    update = admin.RegionUpdate(moves_paused=False, forget_absent_servers=True)
-    await region.wait_for("region_admin.update_region", update)
-    await region.create_tenant("acme", server="db-0")
+    await create_namesake_after_catalog_loss(region)
     region.kill("db-0")
     region.restart_catalog(None)
     await asyncio.sleep(10)
