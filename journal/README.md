@@ -239,6 +239,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [extended-4: A restarted stand-in member exited on a busy host](extended-4-slow-worker-exit.md)
 - [extended-5: Three equal schemas shared no template](extended-5-unshared-template.md)
 - [extended-6: An agent did not remove its rules from an edited `pg_hba.conf`](extended-6-hba-line-ends.md)
+- [extended-7: A migration failed just as a move yielded to it](extended-7-dropped-read-view.md)
 - [failover-1: A diverged standby confirmed commits that it did not have](failover-1-diverged-standby-confirms-commits.md)
 - [failover-2: A preallocated WAL segment made an intact primary look damaged](failover-2-preallocated-segment.md)
 - [final-1: A PostgreSQL instance with a damaged `installation.json` never starts](final-1-damaged-installation-file.md)

@@ -12,6 +12,7 @@ concerns only the agent's temporary objects, and commits with their creation.
 |---|---|---|---|
 | Removed: deleting a read view's dependencies | | It left stale types and dangling references. | |
 | `read_views.py`: make those dependencies automatic, and add one on the table | `DROP TABLE` must succeed | PostgreSQL drops the view with the table. The view has a whole row, whose fields PostgreSQL itself lets DDL change. | A leftover view is valid, and blocks nothing. |
+| `read_views.py`: [delete the dependency](extended-7-dropped-read-view.md) of a view's column on the row type | A rewrite must not open a view that is being dropped | The type is dropped only with its table, which drops the view. | A leftover view is valid. |
 | [Placeholders](recheck-2-widely-spread-oids.md) in an import's `pg_class` | No table gets a former OID | No tenant can connect to an import. | They are deleted before the verification. An interrupted import is dropped. |
 | `read_views.py`: delete the dependency on the temporary schema, after 100 views | The session's end must not fill the lock table | None refers to that schema. | The rollback or the next export drops them. |
 | `read_views.py`: set a view's `relacl` | Default privileges must not apply | `DROP ROLE` leaves an entry that matches nobody. | Its role can read only a table that it owned or could read, or it is the substitute. |

@@ -37,6 +37,12 @@ _ADD_DEPENDENCY = """
 INSERT INTO pg_depend
 VALUES ('pg_class'::regclass, '{}'::regclass, 0, 'pg_class'::regclass, {}::oid, 0, 'a')
 """
+# A table's rewrite opens each relation with a column of its row type, and fails if that is being
+# dropped. `_ADD_DEPENDENCY` already keeps the view from outliving the type.
+_DELETE_ROW_TYPE_DEPENDENCIES = """
+DELETE FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = ANY('{{{}}}'::regclass[])
+    AND objsubid > 0 AND refclassid = 'pg_type'::regclass
+"""
 # The end of a session drops what depends on its schema, in one transaction.
 _DETACH_FROM_SESSION = """
 DELETE FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = ANY('{{{}}}'::regclass[])
@@ -98,6 +104,7 @@ async def create_read_views(session: SqlSession, views: Sequence[ReadView], lang
             SUPPRESS_EVENT_TRIGGERS,
             *(statement for view in batch for statement in view.build_statements(language)),
             _WEAKEN_DEPENDENCIES.format(names),
+            _DELETE_ROW_TYPE_DEPENDENCIES.format(names),
             *([_DETACH_FROM_SESSION.format(names)] if start else []),
         )
 
