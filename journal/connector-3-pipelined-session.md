@@ -14,4 +14,4 @@ An idle session that a transaction may wait for, as for its advisory lock, is [t
 A server on a Unix socket was listed here too, but its test passes.
 
 **Test.** `test_session_keeps_its_pipelined_transaction_while_a_cutover_waits` and `test_session_keeps_its_pipelined_wait_for_an_advisory_lock`
-in tests/postgres/test_pooled_clients.py. `test_session_keeps_its_pipelined_batch_without_cap_sys_ptrace` in tests/postgres/test_open_outage_bugs.py shows the remainder.
+in tests/postgres/test_pooled_clients.py and test_lock_holders.py. `test_session_keeps_its_pipelined_batch_without_cap_sys_ptrace` in tests/postgres/test_open_outage_bugs.py shows the remainder.

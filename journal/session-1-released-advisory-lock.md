@@ -12,4 +12,4 @@ is idle or waits for an advisory lock. All idle sessions end with it, so that it
 **Cost.** A tenant does not move while some transaction always waits for a statement of a session that holds an advisory lock.
 
 **Test.** `test_session_keeps_its_advisory_lock_while_a_transaction_is_open` and `test_lock_holders_other_session_ends_with_its_lock`
-in tests/postgres/test_dependent_sessions.py.
+in tests/postgres/test_dependent_sessions.py and test_lock_holders.py.

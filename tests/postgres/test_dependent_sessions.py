@@ -179,11 +179,6 @@ def start_waiting_for_lock(waiter, holder, query=LOCK_QUERY):
     wait_until(lambda: holder.execute(WAITERS_QUERY).rowcount > waiter_count, "it awaits the lock")
 
 
-def has_result(connection):
-    connection.pgconn.consume_input()
-    return not connection.pgconn.is_busy()
-
-
 @pytest.mark.parametrize("activity", ["none", "waiter", "keepalive"])
 @pytest.mark.usefixtures("stopped_standby_agent")
 def test_session_keeps_its_advisory_lock_while_a_transaction_is_open(cluster, activity):
@@ -241,27 +236,6 @@ def test_session_keeps_its_lock_while_a_transaction_waits_for_another(cluster, b
         for connection in (blocker, writer):
             cleanup.callback(connection.close)
         assert holder.execute("SELECT pg_advisory_unlock(2)").fetchone() == (True,)
-
-
-@pytest.mark.usefixtures("stopped_standby_agent")
-def test_lock_holders_other_session_ends_with_its_lock(cluster):
-    """session-1: The cutover gives up, because the waiter's transaction then stays open."""
-    tenant = create_session_tenant(cluster)
-    with contextlib.ExitStack() as cleanup:
-        holder, writer, waiter = (
-            cleanup.enter_context(contextlib.closing(connect_to_tenant(cluster, tenant)))
-            for _ in range(3)
-        )
-        holder.execute(LOCK_QUERY)
-        writer.execute("SELECT")
-        move = fail_first_cutover(
-            cluster, tenant, waiter, lambda: start_waiting_for_lock(waiter, holder)
-        )
-        wait_until(lambda: has_result(waiter), "the waiter has the lock")
-        with pytest.raises(psycopg.OperationalError):
-            writer.execute("INSERT INTO note DEFAULT VALUES")
-        waiter.close()
-        move.assert_ends_in("succeeded")
 
 
 def assert_pipelined_batch_ends(cluster, tenant, target):

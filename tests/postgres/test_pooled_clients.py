@@ -390,21 +390,6 @@ def test_session_keeps_its_pipelined_transaction_while_a_cutover_waits(cluster):
         move.assert_ends_in("succeeded")
 
 
-@pytest.mark.usefixtures("stopped_standby_agent")
-def test_session_that_waits_for_an_idle_sessions_lock_prevents_no_move(cluster):
-    tenant = create_session_tenant(cluster)
-    with (
-        contextlib.closing(connect_to_tenant(cluster, tenant)) as leader,
-        contextlib.closing(connect_to_tenant(cluster, tenant)) as candidate,
-    ):
-        with cluster.pause_operation_at(
-            "server.before_freeze", "move", tenant, "--to=db-1"
-        ) as move:
-            leader.execute("SELECT pg_advisory_lock(1)")
-            candidate.pgconn.send_query(b"SELECT pg_advisory_lock(1)")
-        move.assert_ends_in("succeeded")
-
-
 @pytest.mark.parametrize("case", ["failed COPY", "failed COPY in a session", "former session"])
 def test_idle_client_that_keeps_its_server_connection_prevents_no_move(cluster, case):
     tenant = create_session_tenant(cluster) if "session" in case else create_tenant(cluster)
@@ -481,22 +466,3 @@ def test_routes_follow_a_promotion_while_the_catalog_waits_for_another_server(
             return fetch_value(connection, "SELECT true")
 
     wait_until(is_served, f"PgBouncer routes {tenant} to the new primary")
-
-
-@pytest.mark.usefixtures("stopped_standby_agent")
-def test_session_keeps_its_pipelined_wait_for_an_advisory_lock(cluster):
-    tenant = create_session_tenant(cluster)
-    with (
-        contextlib.closing(connect_to_tenant(cluster, tenant)) as client,
-        contextlib.closing(connect_to_tenant(cluster, tenant)) as lock_holder,
-    ):
-        lock_holder.execute("SELECT pg_advisory_lock(1)")
-        with cluster.pause_operation_at(
-            "server.before_freeze", "move", tenant, "--to=db-1"
-        ) as move:
-            send_batches(client, "SELECT pg_sleep(0.1)", "SELECT pg_advisory_lock(1)")
-            waiters = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
-            wait_until(lambda: lock_holder.execute(waiters).rowcount, "the second batch waits")
-        move.assert_ends_in("succeeded")
-        result = [client.pgconn.get_result() for _ in range(4)][-1]
-        assert result.command_status == b"SELECT 1", result.error_message
