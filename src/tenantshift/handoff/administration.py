@@ -88,13 +88,17 @@ class Administration:
         primary = self._primary
         if not primary.state.conversion_started:
             await self._refuse_unmanaged_databases()
+        # After a catalog loss, a later rebuild of this incarnation can have another hook.
+        is_restart = primary.state.conversion_finished and not primary.state.is_converted_by(
+            command.hook
+        )
         await primary.commit(
-            records.ConversionStarted(command.catalog.revision, catalog=command.catalog)
+            records.ConversionStarted(command.catalog.revision, is_restart, catalog=command.catalog)
         )
         if not primary.state.conversion_finished:
             primary.jobs.start("convert", lambda: self._convert_server(command))
             await primary.jobs.wait(command.wait_seconds, "convert")
-        return primary.state.conversion_finished
+        return primary.state.is_converted_by(command.hook)
 
     async def _convert_server(self, command: RunConversion) -> None:
         if self._primary.state.copies and not command.erases_copies:
@@ -107,7 +111,7 @@ class Administration:
         if command.hook is not None:
             await self._refuse_unmanaged_databases()
             await self._run_hook(command.hook, command.server, command.incarnation)
-        await self._primary.commit(records.ConversionFinished())
+        await self._primary.commit(records.ConversionFinished(command.hook or ""))
 
     async def get_usage_report(self, request: GetUsageReport) -> UsageReport:
         return self._primary.build_report()

@@ -488,21 +488,24 @@ class SealSet(BaseRecord, frozen=True):
 
 class ConversionStarted(BaseRecord, frozen=True):
     revision: int
+    is_restart: bool = False  # for another hook than the one that finished the conversion
 
     def check(self, state: LedgerState) -> None:
-        if state.conversion_started:
+        if state.conversion_started and not self.is_restart:
             raise AlreadyAppliedError("the conversion has started")
         _check_seal_revision(state, self.revision)
         if not state.sealed:
             raise RefusedError("cannot convert a server that is not sealed")
 
     def apply(self, state: LedgerState) -> None:
-        state.conversion_started = True
+        state.conversion_started, state.conversion_finished = True, False
 
 
 class ConversionFinished(BaseRecord, frozen=True):
+    hook: str | None = None  # as `LedgerState.conversion_hook`
+
     def apply(self, state: LedgerState) -> None:
-        state.conversion_finished = True
+        state.conversion_finished, state.conversion_hook = True, self.hook
 
 
 Record = (

@@ -56,6 +56,7 @@ class LedgerState(Struct):
     reserved_copy_count: int = 0  # total over `copies`
     inbound_move_count: int = 0  # total over `copies`
     initialization_id: str = ""  # stored with the first `limits`; earlier releases stored none
+    conversion_hook: str | None = None  # that succeeded, or ""; None from earlier releases
 
     def get_initialization_id(self) -> str | None:
         """Distinguish two ledgers of one incarnation. None until this one can have a copy."""
@@ -93,6 +94,10 @@ class LedgerState(Struct):
     def is_ready_for_hook(self) -> bool:
         """Whether the conversion has started, and has no copy to delete before its hook."""
         return self.conversion_started and all(entry.is_deferred for entry in self.copies.values())
+
+    def is_converted_by(self, hook: str | None) -> bool:
+        """Whether the conversion has finished, and `hook` is not known to be missing from it."""
+        return self.conversion_finished and (hook is None or self.conversion_hook in (hook, None))
 
     def end_deferrals(self) -> None:
         for entry in list(self.copies.values()):

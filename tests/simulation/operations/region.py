@@ -22,7 +22,7 @@ class ConfiguredOrchestrator(nodes.Node):
             **self.common_settings,
             **{"rebalancer_enabled": False} | self.fleet.orchestrator_settings,
             catalog_addresses=("catalog",),
-            hooks={"convert": ("unused",), "health": ("unused",)},
+            hooks=dict.fromkeys(("convert", "upgrade", "health"), ("unused",)),
         )
         store = RemoteStore(self.fleet.network, "catalog")
         self.orchestrator = Orchestrator(settings, self.environment, store, self.fleet.run_hook)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.servers import get_server_keys, start_next_incarnation
 from tenantshift.handoff.records import SealSet
-from tenantshift.protocol.admin import DrainSpec, RebuildSpec
+from tenantshift.protocol.admin import DrainSpec, RebuildSpec, RegionUpdate
 from tenantshift.protocol.errors import RefusedError
 from tests.simulation.operations.region import simulate_region
 
@@ -70,6 +70,54 @@ async def test_hook_runs_again_if_incarnation_changes_before_it_succeeds(region)
     )
     await region.wait_for_state(operation_id, "succeeded")
     assert region.hook_calls == [("convert", "db-0")] * 2
+
+
+async def lose_catalog_during_hook(region, hook_seconds=10):
+    """The hook `convert` of db-0 succeeds `hook_seconds` after its start."""
+    region.hook_durations = [hook_seconds]
+    await region.submit_operation(RebuildSpec(servers=["db-0"], hook="convert"))
+    await wait_for_hook(region)
+    region.catalog.kill()
+    region.catalog.replace_disk(None)
+    region.catalog.start()
+    await asyncio.sleep(30)
+    update = RegionUpdate(moves_paused=False)
+    await region.retry_admin_call(lambda api: api.region_admin.update_region(update))
+    assert await region.get_server_fields("state") == ["drained", "active"]
+
+
+async def assert_hooks_after_rebuild(region, hook, expected_hooks):
+    await region.run_operation(RebuildSpec(servers=["db-0"], hook=hook))
+    assert region.hook_calls == [(name, "db-0") for name in expected_hooks]
+
+
+@simulate_region([2] * 2)
+async def test_rebuild_after_catalog_loss_runs_another_hook(region):
+    """core-13"""
+    await lose_catalog_during_hook(region)
+    await assert_hooks_after_rebuild(region, "upgrade", ["convert", "upgrade"])
+
+
+@simulate_region([2] * 2)
+async def test_rebuild_after_catalog_loss_runs_its_hook_after_a_running_one(region):
+    await lose_catalog_during_hook(region, hook_seconds=50)
+    await assert_hooks_after_rebuild(region, "upgrade", ["convert", "upgrade"])
+
+
+@simulate_region([2] * 2)
+async def test_rebuild_after_catalog_loss_does_not_repeat_a_succeeded_hook(region):
+    await lose_catalog_during_hook(region)
+    await assert_hooks_after_rebuild(region, "convert", ["convert"])
+
+
+@simulate_region([2] * 2)
+async def test_succeeded_hook_runs_again_after_another_has_failed(region):
+    await lose_catalog_during_hook(region)
+    region.failing_hooks = {"upgrade"}
+    campaign = await region.run_operation(RebuildSpec(servers=["db-0"], hook="upgrade"), "paused")
+    await region.control_operation(campaign.id, "cancel")
+    await region.wait_for_state(campaign.id, "cancelled")
+    await assert_hooks_after_rebuild(region, "convert", ["convert", "upgrade", "convert"])
 
 
 @simulate_region([6] * 4)

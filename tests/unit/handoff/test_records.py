@@ -102,6 +102,10 @@ REFUSALS = {
     "delayed seal": ((records.SealSet(sealed=False, revision=6),), SEAL),
     "conversion without a seal": ((), records.ConversionStarted(5)),
     "conversion for an earlier seal": ((SEAL,), records.ConversionStarted(4)),
+    "restart of a conversion for an earlier seal": (
+        (SEAL, records.ConversionStarted(6), records.ConversionFinished("first")),
+        records.ConversionStarted(4, is_restart=True),
+    ),
     "unseal during conversion": (
         (SEAL, records.ConversionStarted(6)),
         records.SealSet(sealed=False, revision=7),
@@ -183,3 +187,15 @@ def test_reply_to_an_earlier_freeze_does_not_allow_the_handoff():
 def test_state_survives_encoding():
     state = build_ledger(*EXPORT, HANDOFF, records.ImportStarted(OTHER_MOVE)).state
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(state), type=LedgerState) == state
+
+
+def test_conversion_of_an_earlier_release_counts_for_every_hook():
+    stored = msgspec.msgpack.encode({"type": "ConversionFinished"})
+    finished = msgspec.msgpack.decode(stored, type=records.Record)
+    assert build_ledger(SEAL, records.ConversionStarted(6), finished).state.is_converted_by("any")
+
+
+def test_conversion_without_a_hook_counts_for_no_hook():
+    state = build_ledger(SEAL, records.ConversionStarted(6), records.ConversionFinished("")).state
+    assert state.is_converted_by(None)
+    assert not state.is_converted_by("any")
