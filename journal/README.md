@@ -148,6 +148,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [ci-14: The object tests gave a dry run only 5 s](ci-14-dry-run-timeout.md)
 - [ci-15: A PgBouncer outlived its supervisor, and kept the port](ci-15-orphaned-pgbouncer.md)
 - [ci-16: The tests allowed a tenant list exactly the time that a silent agent adds to it](ci-16-tenant-list-timeout.md)
+- [ci-17: Three tests failed after a stall of 1.2 s in their first cutover](ci-17-stall-before-a-lock-holder-ends.md)
 - [ci-20: A test's elapsed time omitted a commit](ci-20-start-time-after-setval.md)
 - [ci-21: Three more tests could lose their paused agent to a takeover](ci-21-takeover-in-three-more-pauses.md)
 - [ci-22: Tests gave a creation, an adoption or a move's submission only 5 s](ci-22-short-timeout-for-creations.md)
@@ -193,6 +194,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [core-10: An emptied primary is neither replaced nor repaired](core-10-emptied-directory.md)
 - [core-11: An unreadable sector is not repaired](core-11-unreadable-sector.md)
 - [core-12: A replaced member never catches up](core-12-endless-catch-up.md)
+- [core-13: After a catalog loss, a rebuild with another hook succeeded without running it](core-13-skipped-hook.md)
 - [Open bugs under a CPU shortage or a burst of load](cpu-shortage-and-bursts.md)
 - [cutover-1: A standby that was catching up closed its healthy primary](cutover-1-switched-segment.md)
 - [cutover-3: A tablespace at a mount point stopped every agent](cutover-3-tablespace-mount-point.md)
