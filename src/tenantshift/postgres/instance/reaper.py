@@ -32,7 +32,9 @@ def _start_patroni() -> int:
 
     executable = replace_paths(sys.executable)
     environment = {name: replace_paths(value) for name, value in os.environ.items()}
-    argv = build_child_argv([executable, "-S", "-P", "-m", "patroni"], signal.SIGTERM)
+    is_accessible = os.path.isdir(os.path.realpath(os.environ["INSTANCE_DIRECTORY"]))
+    module = "patroni" if is_accessible else f"{__package__}.private_patroni"
+    argv = build_child_argv([executable, "-S", "-P", "-m", module], signal.SIGTERM)
     return os.posix_spawnp(argv[0], argv, environment, setsigmask=())
 
 
