@@ -4,8 +4,8 @@
 
 **Cause.** The restore took an empty list of windows for a catalog that had lost them.
 
-**Fix.** It writes the backup's windows only if the catalog has no record of any, in one transaction. Pins and cordons already follow that rule.
+**Fix.** It writes the backup's windows only if the catalog has no record of any, in one transaction.
 
-**Cost.** A catalog that was rolled back to a time with cleared windows does not get those of a later backup.
+**Cost.** It caused [refix-2](refix-2-windows-after-a-rollback.md).
 
 **Test.** `test_backup_restores_lost_windows_but_not_cleared_ones` in tests/unit/orchestrator/test_old_catalogs.py.

@@ -120,6 +120,22 @@ async def test_backup_restores_lost_windows_but_not_cleared_ones(region):
     assert (await region.call("region_admin.get_region")).windows == windows
 
 
+@simulate
+async def test_backup_restores_windows_after_a_rollback_to_cleared_ones(region):
+    windows = ("01:00-02:00",)
+    await region.call("region_admin.set_windows", admin.WindowsUpdate(windows=()))
+    snapshot = region.fleet.catalog.snapshot_disk()
+    await region.call("region_admin.set_windows", admin.WindowsUpdate(windows=windows))
+    page = await region.call_with_core(backup.read_backup_page, None)
+    await asyncio.sleep(3)
+    region.restart_catalog(snapshot)
+    await region.wait_for_recovery()
+
+    await region.call_with_core(backup.restore_backup_page, page)
+
+    assert (await region.call("region_admin.get_region")).windows == windows
+
+
 @pytest.mark.parametrize("source", ["old catalog", "old backup", "current backup"])
 @simulate
 async def test_repeated_deletion_spares_a_namesake_after_a_recovery(region, source):

@@ -32,6 +32,7 @@ from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, get_recip
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.recovery.reconstruction import ABORT_REASON, Reconstruction
+from tenantshift.orchestrator.windows import REGION_WINDOWS
 from tenantshift.protocol.commands import (
     AbortExport,
     AdoptCatalog,
@@ -99,7 +100,7 @@ class _Attempt:
         )
         reach_failpoint("orchestrator.before_finish_recovery")
         await self._transact(
-            [],
+            [REGION_WINDOWS],
             partial(
                 _finish_recovery, server_count=len(survivors), pruned_epoch=rebuilt.pruned_epoch
             ),
@@ -226,6 +227,8 @@ def _finish_recovery(transaction: RecordTransaction, server_count: int, pruned_e
         f"{region.recovery_reason}. Recent cordons, pins and operations may be lost. "
         "Check them, then run `tenantshift region resume`"
     )
+    if (record := transaction.get(REGION_WINDOWS)) and not record.windows:
+        transaction.delete(REGION_WINDOWS)  # Later windows may be lost, so a backup can add them.
     finished = replace(region, recovery_reason=None, recovery_attempt_id=None)
     pruned_epoch = max(pruned_epoch, region.pruned_epoch)
     transaction.put(
