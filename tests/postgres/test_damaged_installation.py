@@ -22,7 +22,7 @@ MEMBER = InstanceStatus(Installation(3, 15), OWN_IDENTIFIER, None)
 REBUILT = InstanceStatus(Installation(4, 17), 2, None)
 
 
-async def load_installation(directory, contents, *probe_results):
+async def load_installation(directory, contents, probe_results):
     """The instance has data, and two peers."""
     (directory / "pgdata/global").mkdir(parents=True)
     (directory / "pgdata/global/pg_control").write_bytes(OWN_IDENTIFIER.to_bytes(8))
@@ -31,10 +31,11 @@ async def load_installation(directory, contents, *probe_results):
     supervisor = Supervisor(settings, Mock(), Mock(path=directory))
     supervisor._probe_peers = AsyncMock(side_effect=probe_results)
     await supervisor.load_installation()
+    return supervisor
 
 
 async def test_damaged_file_is_restored_from_a_peer_with_the_same_data(tmp_path):
-    await load_installation(tmp_path, "", {"a": REBUILT}, {"a": REBUILT, "b": MEMBER})
+    await load_installation(tmp_path, "", [{"a": REBUILT}, {"a": REBUILT, "b": MEMBER}])
 
     contents = (tmp_path / "installation.json").read_bytes()
     assert msgspec.json.decode(contents, type=Installation) == MEMBER.installation
@@ -42,12 +43,23 @@ async def test_damaged_file_is_restored_from_a_peer_with_the_same_data(tmp_path)
 
 async def test_data_from_before_a_rebuild_gets_no_later_installation(tmp_path):
     with pytest.raises(InvalidRequestError, match="is corrupt"):
-        await load_installation(tmp_path, "", {"a": REBUILT, "b": REBUILT})
+        await load_installation(tmp_path, "", [{"a": REBUILT, "b": REBUILT}])
+
+
+async def test_instance_that_waits_for_a_peer_loads_a_restored_file(tmp_path):
+    def restore_file():
+        (tmp_path / "installation.json").write_bytes(msgspec.json.encode(MEMBER.installation))
+        yield {}
+        pytest.fail("the instance still waits for its peers")
+
+    supervisor = await load_installation(tmp_path, "", restore_file())
+
+    assert supervisor._installation == MEMBER.installation
 
 
 async def test_file_of_a_later_release_is_not_replaced(tmp_path):
     with pytest.raises(UnsupportedVersionError):
-        await load_installation(tmp_path, '{"format_version": 1000}', {"a": MEMBER})
+        await load_installation(tmp_path, '{"format_version": 1000}', [{"a": MEMBER}])
 
 
 @pytest.mark.extended

@@ -16,12 +16,14 @@ async def fetch_installation(
     system_identifier: int | None,
     peer_count: int,
     probe_peers: Callable[[], Awaitable[PeerStatuses]],
+    has_file_changed: Callable[[], bool],
 ) -> Installation | None:
     """Wait for a peer with `system_identifier`, or return None once all have answered without it.
 
     Each installation has its own system identifier, so data from before a rebuild matches no peer.
+    The result is also None once an operator has replaced the file.
     """
-    while system_identifier:
+    while system_identifier and not has_file_changed():
         peers = await probe_peers()
         for status in peers.values():
             if status.system_identifier == system_identifier:

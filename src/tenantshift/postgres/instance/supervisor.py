@@ -98,14 +98,24 @@ class Supervisor:
         path = self._installation_file
         if not path.exists():
             return
+        contents = path.read_bytes()
+
+        def has_file_changed() -> bool:
+            return path.read_bytes() != contents
+
         try:
-            installation = decode_stored_json(path.read_bytes(), Installation, path)
+            installation = decode_stored_json(contents, Installation, path)
         except InvalidRequestError as error:
             logger.warning("installation_not_loaded", error=str(error))
             identifier, peers = self._files.read_system_identifier(), self._settings.list_peers()
-            if not (fetched := await fetch_installation(identifier, len(peers), self._probe_peers)):
+            if fetched := await fetch_installation(
+                identifier, len(peers), self._probe_peers, has_file_changed
+            ):
+                self._store_installation(fetched)
+            elif has_file_changed():
+                await self.load_installation()
+            else:
                 raise
-            self._store_installation(fetched)
         else:
             self._installation = self._requested_installation = installation
 
