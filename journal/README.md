@@ -403,11 +403,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [recovery-9: lost tenant copy deleted](recovery-9-lost-tenant-copy-deleted.md)
 - [recovery-10: A restored tenant's role stays `NOLOGIN`](recovery-10-restored-logins.md)
 - [recovery-11: a catalog rebuild gave a half-created database its final name](recovery-11-half-created-database.md)
+- [refix-1: An unrelated idle lock holder keeps a session-pooled tenant from moving](refix-1-idle-lock-holder.md)
+- [refix-2: After a catalog rollback, `catalog restore` omitted the backup's windows](refix-2-windows-after-a-rollback.md)
 - [Checks of `tenant release`, `declare-lost` and `fill` that did not hold](release-and-loss-checks.md)
 - [A stalled router closes quiet tenants' connections](replaced-quiet-connections.md)
 - [A move rounded seg values](reports-1-lossy-extension-text.md)
 - [reports-2: A stale primary streams over its standby (also ci-2)](reports-2-overwritten-standby.md)
 - [reports-3: one PostgreSQL instance could be added as two servers](reports-3-instance-added-twice.md)
+- [restart-1: As root, a server with standbys never started below a directory such as /root](restart-1-private-state-directory.md)
+- [restart-2: An instance that waited for a peer ignored a restored `installation.json`](restart-2-restored-installation-file.md)
 - [restore-1: A library block that abandons a stream succeeds without a commit](restore-1-abandoned-stream.md)
 - [restore-2: One tenant's prepared `GRANT` kept a restarted server down](restore-2-prepared-grant-of-a-held-copy.md)
 - [restore-3: A restored source with a synchronous standby was a second writer](restore-3-restored-source-with-a-standby.md)
