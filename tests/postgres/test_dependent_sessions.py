@@ -128,6 +128,23 @@ def test_tenant_with_waiters_for_two_advisory_locks_moves(cluster):
 
 
 @pytest.mark.extended
+@pytest.mark.xfail(reason="refix-1", raises=AssertionError)
+def test_tenant_with_an_unrelated_idle_lock_holder_moves(cluster):
+    def run_transaction(connection):
+        connection.execute("SELECT lock_job()")
+        time.sleep(0.05)
+        connection.execute("INSERT INTO note SELECT FROM pg_advisory_unlock(1)")
+
+    tenant = create_session_tenant(cluster)
+    with contextlib.closing(connect_to_tenant(cluster, tenant)) as leader:
+        leader.execute(
+            "CREATE FUNCTION lock_job() RETURNS void BEGIN ATOMIC SELECT pg_advisory_lock(1); END"
+        )
+        leader.execute("SELECT pg_advisory_lock(99)")
+        assert_tenant_moves(cluster, tenant, run_transaction, 1)
+
+
+@pytest.mark.extended
 def test_tenant_with_many_waiters_for_an_advisory_lock_moves(cluster):
     """session-3"""
     assert_tenant_moves(cluster, create_session_tenant(cluster), insert_note_under_lock, 1, 18)
