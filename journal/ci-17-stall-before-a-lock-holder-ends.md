@@ -7,6 +7,7 @@ After it gives up, the waiter is a long transaction, and the move starts no othe
 
 **Fix.** The tests run unchanged in a fleet whose cutovers wait 5 s, and pass with a stop of 3 s. They still need their first cutover.
 A new test in virtual time checks that the default wait suffices. It fails with `MIN_IDLE_SECONDS = 1.3`.
+A second reader noted that it mocks the agent, so the extended suite also runs the three tests with the default wait.
 
 **Cost.** One more fleet, and about 20 s in the test whose cutover must give up.
 

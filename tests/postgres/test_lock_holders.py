@@ -2,7 +2,7 @@
 
 Only a move's first cutover can: afterwards the wait is a long transaction, which blocks the next.
 So this fleet's cutovers wait 5 s for transactions. tests/unit/pgbouncer/test_sessions.py checks in
-virtual time that the default wait suffices.
+virtual time that the default wait suffices, and `-m extended` does so on a real fleet.
 """
 
 import contextlib
@@ -20,10 +20,15 @@ from tests.postgres.test_pooled_clients import (
 )
 
 
-@pytest.fixture(scope="module")
-def cluster(create_shared_cluster):
-    moves = {"max_write_pause_ms": 20_000}
-    return create_postgres_cluster(create_shared_cluster, app_server_count=0, moves=moves)
+@pytest.fixture(
+    scope="module",
+    params=[
+        pytest.param({"max_write_pause_ms": 20_000}, id="long wait"),
+        pytest.param({}, id="default wait", marks=pytest.mark.extended),
+    ],
+)
+def cluster(create_shared_cluster, request):
+    return create_postgres_cluster(create_shared_cluster, app_server_count=0, moves=request.param)
 
 
 def has_result(connection):
