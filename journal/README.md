@@ -149,6 +149,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [ci-15: A PgBouncer outlived its supervisor, and kept the port](ci-15-orphaned-pgbouncer.md)
 - [ci-16: The tests allowed a tenant list exactly the time that a silent agent adds to it](ci-16-tenant-list-timeout.md)
 - [ci-17: Three tests failed after a stall of 1.2 s in their first cutover](ci-17-stall-before-a-lock-holder-ends.md)
+- [ci-18: A test missed the clone that it had to pause](ci-18-missed-clone.md)
 - [ci-20: A test's elapsed time omitted a commit](ci-20-start-time-after-setval.md)
 - [ci-21: Three more tests could lose their paused agent to a takeover](ci-21-takeover-in-three-more-pauses.md)
 - [ci-22: Tests gave a creation, an adoption or a move's submission only 5 s](ci-22-short-timeout-for-creations.md)

@@ -82,25 +82,45 @@ def test_clone_that_precedes_its_slot_can_stream(create_cluster):
     assert "standby_cannot_stream" not in read_log()
 
 
+def find_wal_streamer(standby):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        backup = find_child(standby, "--checkpoint=fast")
+        for process in backup.children(recursive=True) if backup else []:
+            if process.name() == process.parent().name() == "pg_basebackup":
+                return process
+    return None
+
+
+def start_paused_clone(cluster, standby):
+    """Returns False if the clone was too quick to pause.
+
+    pg_basebackup syncs the files only after its WAL streamer has exited.
+    """
+    standby.wipe_disk()
+    read_log = watch_log(standby)
+    standby.start()
+
+    def has_clone_stopped():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if streamer := find_wal_streamer(standby):
+                streamer.suspend()
+                return streamer.status() == psutil.STATUS_STOPPED
+        return False
+
+    wait_until(lambda: has_clone_stopped() or "replica has been created" in read_log(), "it clones")
+    if "replica has been created" not in read_log():
+        return True
+    wait_for_standbys(cluster, "db-0")
+    return False
+
+
 def test_clone_that_was_not_synced_is_discarded(cluster, tenant):
     insert_row(cluster, tenant)
     _, standby, _ = get_instances(cluster)
     with connect_to_server(cluster, "db-0", tenant) as connection:
         connection.execute("VACUUM FREEZE note")
         path = fetch_value(connection, "SELECT pg_relation_filepath('note')")
-    standby.wipe_disk()
-    standby.start()
-
-    def find_wal_streamer():
-        backup = find_child(standby, "--checkpoint=fast")
-        for process in backup.children(recursive=True) if backup else []:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                if process.name() == process.parent().name() == "pg_basebackup":
-                    return process
-        return None
-
-    # pg_basebackup syncs the files only after this child has exited.
-    wait_until(find_wal_streamer, "the clone has begun").suspend()
+    wait_until(lambda: start_paused_clone(cluster, standby), "a clone is paused")
     control_file = standby.data_directory / "pgdata/global/pg_control"
     wait_until(lambda: control_file.exists() and control_file.stat().st_size, "it is copied")
     crash_instances(standby)
