@@ -1,4 +1,4 @@
-"""Compares ways to batch catalog transactions. See journal/admission.md.
+"""Compares ways to batch catalog transactions. See journal/design/admission.md.
 
 Run `python -m experiments.admission_batching`. The real admission and transition functions run on
 a memory store in virtual time, so the rates show round trips and conflicts, and not CPU cost.

@@ -1,4 +1,4 @@
-"""The app server behind aiohttp's low-level server. See journal/data-api-http-server.md.
+"""The app server behind aiohttp's low-level server. See journal/design/data-api-http-server.md.
 
 Run `python -m benchmarks.app_server --module experiments.aiohttp_app_server`.
 """

@@ -2,7 +2,7 @@
 
 Usage: block_adjacency.py DIRECTORY PROCESS_COUNT:BATCH_SIZE...
 
-Another process calls syncfs meanwhile. Only adjacent discards merge. See journal/bulk-io.md.
+Another process calls syncfs meanwhile. Only adjacent discards merge. See journal/design/bulk-io.md.
 """
 
 import fcntl

@@ -4,7 +4,7 @@ Usage: bulk_io.py DIRECTORY SYNC_METHOD:DELETE_ORDER:BATCH_SIZE:PROCESS_COUNT...
 
 Each case creates 5,000 files of 5 KiB in each process, reuses their inodes, and deletes
 them. Meanwhile an open-loop probe overwrites and syncs one block 500 times a second, as a WAL
-does. The results are in journal/bulk-io.md.
+does. The results are in journal/design/bulk-io.md.
 """
 
 import ctypes

@@ -1,7 +1,7 @@
 """Compares a stock PgBouncer, the managed one, and a stock one with HAProxy behind it.
 
 A relay could inspect every reply for the warning of a cancelled commit; this one only forwards, so
-it bounds that design. See journal/cancelled-commits.md. Needs `haproxy` in PATH:
+it bounds that design. See journal/design/cancelled-commits.md. Needs `haproxy` in PATH:
 
     pytest -s experiments/cancel_relay.py -p tests.conftest
 """
@@ -17,14 +17,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.postgres.poolers import get_pooler_address
-from tests.postgres.support import (
+from tests.postgres.support.connections import (
     connect_to_server,
     connect_to_tenant,
     create_postgres_cluster,
     fetch_value,
     get_password,
 )
+from tests.postgres.support.poolers import get_pooler_address
 
 ROUND_COUNT = 7
 PGBOUNCER_FILE = """[databases]

@@ -1,6 +1,7 @@
 """Blocks SIGINT during a commit with a transaction callback that PL/Python registers.
 
-See journal/cancelled-commits.md. `PLPYTHON` is the path of plpython3.so, if it is not installed:
+See journal/design/cancelled-commits.md. `PLPYTHON` is the path of plpython3.so, if it is not
+installed:
 
     pytest -s experiments/commit_callback.py -p tests.conftest
 """
@@ -14,8 +15,8 @@ import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
-from tests.postgres.external_server import run_external_server
-from tests.postgres.support import fetch_value
+from tests.postgres.support.connections import fetch_value
+from tests.postgres.support.external_server import run_external_server
 
 LIBRARY = os.environ.get("PLPYTHON", "$libdir/plpython3")
 SETUP = f"""

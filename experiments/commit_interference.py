@@ -1,7 +1,8 @@
 """Measures which step of a commit the creation of files delays, on journaled ext4 on a loop device.
 
 Run `sudo taskset -c 0-3 python experiments/commit_interference.py DIRECTORY CASE...`. A case is
-`DEVICE,PROCESS_COUNT,FILES_PER_SYNC,SCHEDULING`, as in `direct,4,256,nice`. See journal/pacing.md.
+`DEVICE,PROCESS_COUNT,FILES_PER_SYNC,SCHEDULING`, as in `direct,4,256,nice`. See
+journal/design/pacing.md.
 """
 
 import ctypes

@@ -1,4 +1,4 @@
-"""Commits through etcd's JSON gateway, alternating with gRPC. See journal/etcd-client.md.
+"""Commits through etcd's JSON gateway, alternating with gRPC. See journal/design/etcd-client.md.
 
 Run `python -m experiments.etcd_json_gateway`.
 """

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Shows that a base backup loses a FILE_COPY database whose template is dropped during the backup.
 # Usage: pg_virtualenv experiments/file_copy_backup.sh file_copy|wal_log
-# See journal/postgres-rebuild.md.
+# See journal/design/postgres-rebuild.md.
 set -eu
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT

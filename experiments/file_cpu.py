@@ -1,7 +1,7 @@
 """CPU time per file of several ways to create, sync, read and delete small files.
 
 Run `python experiments/file_cpu.py DIRECTORY`. The time of all kernel threads is included, so the
-machine should have no other disk work. See journal/bulk-io.md.
+machine should have no other disk work. See journal/design/bulk-io.md.
 """
 
 import asyncio

@@ -1,4 +1,6 @@
-"""Compares the write outages of three failover designs, in virtual time. See journal/autonomy.md.
+"""Compares the write outages of three failover designs, in virtual time.
+
+See journal/design/autonomy.md.
 
 Run `python -m experiments.member_autonomy`. Every design gets the same fault schedules.
 """

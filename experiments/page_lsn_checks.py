@@ -1,7 +1,8 @@
 """Two rejected checks that compare data pages with the WAL before a crashed instance starts.
 
 Each finds the damage of its bug, and also rejects an intact disk. See
-journal/pgfault-13-damaged-wal.md and journal/record-6-old-tablespace-disk.md.
+journal/bugs/instance/pgfault-13-damaged-wal.md and
+journal/bugs/instance/record-6-old-tablespace-disk.md.
 
     pytest -s experiments/page_lsn_checks.py -p tests.conftest
 """
@@ -20,12 +21,12 @@ import pytest
 from tenantshift.postgres.instance.control_file import read_control_fields, run_program
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.offline_wal import OfflineWalReader
-from tenantshift.postgres.instance.wal_positions import parse_lsn
-from tenantshift.postgres.programs import find_server_directory
-from tests.postgres.external_server import run_external_server
-from tests.postgres.support import MAJOR_VERSION, fetch_value
-from tests.postgres.test_tablespace_directories import create_location
-from tests.postgres.test_wal_damage import POSITION_QUERY
+from tenantshift.postgres.sql.programs import find_server_directory
+from tenantshift.postgres.sql.wal_positions import parse_lsn
+from tests.postgres.instance.test_tablespace_directories import create_location
+from tests.postgres.instance.test_wal_damage import POSITION_QUERY
+from tests.postgres.support.connections import MAJOR_VERSION, fetch_value
+from tests.postgres.support.external_server import run_external_server
 
 PAGE_BYTES = 8192
 PROGRAMS = find_server_directory(MAJOR_VERSION)

@@ -1,7 +1,7 @@
 """Measures the part of the write pause that is due to round trips and syncs.
 
 Run `python -m experiments.pause_round_trips`. The real servers and routers run in virtual time, in
-which computing and connecting cost nothing. Results are in journal/write-pause.md.
+which computing and connecting cost nothing. Results are in journal/design/write-pause.md.
 """
 
 import asyncio

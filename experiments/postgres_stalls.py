@@ -1,6 +1,6 @@
 """Runs each statement of a move alone on a PostgreSQL server, beside a stationary tenant's traffic.
 
-It prints that tenant's latencies and wait events. See journal/postgres-rebuild.md.
+It prints that tenant's latencies and wait events. See journal/design/postgres-rebuild.md.
 Run it on a disposable server with a synchronous standby: it creates and drops databases.
 """
 

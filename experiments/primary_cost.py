@@ -1,7 +1,7 @@
 """Measures a primary's CPU time per request, and a light tenant's latency beside that load.
 
 Run `python -m experiments.primary_cost`, with the data on tmpfs. Results are in
-journal/peak-traffic.md.
+journal/design/peak-traffic.md.
 """
 
 import time

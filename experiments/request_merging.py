@@ -3,7 +3,7 @@
 Usage: request_merging.py DIRECTORY CASE...
 
 A case is the comma-separated fields of `Case`. It deletes the files of the previous case while
-it creates as many, and a probe commits to the same disk. See journal/bulk-io.md.
+it creates as many, and a probe commits to the same disk. See journal/design/bulk-io.md.
 """
 
 import ctypes

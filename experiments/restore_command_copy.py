@@ -1,6 +1,6 @@
 """A standby saves its last WAL segment in its `restore_command`, so no agent has to run.
 
-See journal/reports-2-overwritten-standby.md.
+See journal/bugs/failover/reports-2-overwritten-standby.md.
 
     pytest -s experiments/restore_command_copy.py -p tests.conftest
 """
@@ -10,9 +10,9 @@ import shutil
 import pytest
 
 from tenantshift.verification.polling import wait_until
-from tests.postgres.external_server import run_external_server
-from tests.postgres.support import fetch_value, flip_wal_bit
-from tests.postgres.test_external_standbys import TENANT, insert_replicated_row, write_wal
+from tests.postgres.failover.test_external_standbys import TENANT, insert_replicated_row, write_wal
+from tests.postgres.support.connections import fetch_value, flip_wal_bit
+from tests.postgres.support.external_server import run_external_server
 
 COMMANDS = {
     "first": "cp -n pg_wal/%f pg_stat_tmp/%f",

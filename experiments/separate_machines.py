@@ -2,7 +2,7 @@
 
 Run `unshare --net python -m experiments.separate_machines` as root. Each host is a network
 namespace with a TUN device, and one process delays the packets between them. Three hosts have two
-cores and three members each. Results are in journal/write-pause.md.
+cores and three members each. Results are in journal/design/write-pause.md.
 """
 
 import argparse

@@ -2,7 +2,7 @@
 
 Usage: transfer_options.py DIRECTORY [topology] [split] [compression] [cold]
 
-A slow link is simulated by delaying each sender's replies. See journal/bulk-io.md.
+A slow link is simulated by delaying each sender's replies. See journal/design/bulk-io.md.
 """
 
 import argparse

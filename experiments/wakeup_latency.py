@@ -1,7 +1,7 @@
 """Measures how long CPU-bound workers delay a message through a chain of four processes.
 
 Run `taskset -c 0,1 python experiments/wakeup_latency.py` as root on x86-64. Results are in
-journal/write-pause.md.
+journal/design/write-pause.md.
 """
 
 import ctypes

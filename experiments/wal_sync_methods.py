@@ -1,4 +1,4 @@
-"""Compares ways to make a WAL write durable from an event loop (journal/wal.md).
+"""Compares ways to make a WAL write durable from an event loop (journal/design/wal.md).
 
 Usage: python experiments/wal_sync_methods.py DIRECTORY
 

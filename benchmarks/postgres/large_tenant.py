@@ -23,7 +23,7 @@ from benchmarks.common import create_parser, start_cluster
 from benchmarks.postgres.__main__ import measure_cpu_seconds, set_fsync
 from benchmarks.postgres.peers import PEER_SCRIPTS
 from benchmarks.postgres.tenants import execute_statements
-from tenantshift.postgres.programs import find_client_program
+from tenantshift.postgres.sql.programs import find_client_program
 from tenantshift.verification.postgres import PostgresServers
 
 ROW_SHARES = (0.5, 0.25, 0.15, 0.1)

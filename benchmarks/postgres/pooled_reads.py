@@ -15,7 +15,7 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from benchmarks.common import create_parser, start_cluster
 from benchmarks.postgres.large_tenant import find_database
 from tenantshift.pgbouncer.instance.program import find_pgbouncer
-from tenantshift.postgres.programs import find_client_program
+from tenantshift.postgres.sql.programs import find_client_program
 from tenantshift.verification.postgres import PostgresServers
 
 TENANT = "reader"

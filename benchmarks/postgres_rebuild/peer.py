@@ -24,7 +24,7 @@ from benchmarks.postgres_rebuild.result import TimedMove
 from benchmarks.postgres_rebuild.servers import ServerDirectory
 from benchmarks.postgres_rebuild.traffic import Traffic
 from benchmarks.rebuild.remote_fleet import fetch_status, publish_status
-from tenantshift.postgres.programs import find_client_program
+from tenantshift.postgres.sql.programs import find_client_program
 from tenantshift.verification.polling import wait_until
 
 NEW_VERSION = 17

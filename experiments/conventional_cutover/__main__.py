@@ -1,6 +1,6 @@
 """Compares the write pause of the two cutovers, with and without an orchestrator failure.
 
-Run `python -m experiments.conventional_cutover`. The results are in journal/write-pause.md.
+Run `python -m experiments.conventional_cutover`. The results are in journal/design/write-pause.md.
 """
 
 import os

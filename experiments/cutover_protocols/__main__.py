@@ -1,6 +1,7 @@
 """Explores every state of five cutover protocols, and prints the properties that each one keeps.
 
-Run `python -m experiments.cutover_protocols`. The results are in journal/cutover-commits.md, and
+Run `python -m experiments.cutover_protocols`. The results are in
+journal/design/cutover-commits.md, and
 sitecustomize.py beside this file measures what the three faster protocols could gain.
 
 Each server is one log. A failover of the source keeps any prefix of its uncommitted records, and

@@ -1,4 +1,4 @@
-"""Pacing variants that were not chosen. The results are in journal/bulk-io.md.
+"""Pacing variants that were not chosen. The results are in journal/design/bulk-io.md.
 
     PYTHONPATH=$PWD/experiments/pacing_variants VARIANT=slow_start python -m benchmarks.rebuild
 

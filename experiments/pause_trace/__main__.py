@@ -2,7 +2,7 @@
 
 Start a cluster or a benchmark with `PYTHONPATH=$PWD/experiments/pause_trace` and
 `PAUSE_TRACE_DIRECTORY=DIRECTORY`, then run `python -m experiments.pause_trace DIRECTORY`.
-Results are in journal/write-pause.md.
+Results are in journal/design/write-pause.md.
 """
 
 import sys

@@ -1,4 +1,6 @@
-"""Runs each planning step in a thread instead of on the event loop. See journal/fleet-scale.md.
+"""Runs each planning step in a thread instead of on the event loop.
+
+See journal/design/fleet-scale.md.
 
 PYTHONPATH=experiments/planning_thread python -m benchmarks.scale.campaign
 """

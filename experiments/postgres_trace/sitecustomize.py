@@ -1,4 +1,6 @@
-"""Logs each SQL round trip and RPC of the agents and PgBouncers. See journal/postgres-move-cost.md.
+"""Logs each SQL round trip and RPC of the agents and PgBouncers.
+
+See journal/design/postgres-move-cost.md.
 
 Run a benchmark with PYTHONPATH=experiments/postgres_trace and TRACE_FILE set. Each line has the
 start time, the duration in milliseconds, the process, the database and the statement.
@@ -39,8 +41,8 @@ if "TRACE_FILE" in os.environ and {
     "tenantshift.pgbouncer.instance",
 } & set(sys.orig_argv):
     from tenantshift.pgbouncer.instance.console import Console
-    from tenantshift.postgres.server import PostgresServer
-    from tenantshift.postgres.session import SqlSession
+    from tenantshift.postgres.sql.server import PostgresServer
+    from tenantshift.postgres.sql.session import SqlSession
     from tenantshift.postgres.transfer.step_pipeline import StepPipeline
     from tenantshift.protocol.server_client import ServerClient
 

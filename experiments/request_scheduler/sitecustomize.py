@@ -1,7 +1,8 @@
 """Limits the row requests that a primary starts in one event loop iteration.
 
 A commit takes about eight iterations, so short ones should make cutovers faster on a busy server.
-They did not: see journal/peak-traffic.md. Put this directory on the PYTHONPATH of a cluster. The
+They did not: see journal/design/peak-traffic.md. Put this directory on the PYTHONPATH of a
+cluster. The
 limit applies during cutovers, or always with ALWAYS_LIMIT=1.
 """
 

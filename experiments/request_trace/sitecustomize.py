@@ -1,4 +1,4 @@
-"""Shows which step of a request bulk work delays. The results are in journal/pacing.md.
+"""Shows which step of a request bulk work delays. The results are in journal/design/pacing.md.
 
     PYTHONPATH=$PWD/experiments/request_trace TRACE_DIRECTORY=trace python -m benchmarks.rebuild
 

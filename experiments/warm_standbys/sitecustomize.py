@@ -1,6 +1,6 @@
 """Makes every member index the tables that it flushes, so that a new primary need not scan them.
 
-Put this directory on the PYTHONPATH of a cluster. Results are in journal/peak-traffic.md.
+Put this directory on the PYTHONPATH of a cluster. Results are in journal/design/peak-traffic.md.
 """
 
 import contextlib

@@ -1,4 +1,4 @@
-"""Divisions of the pacing window that showed no gain. The results are in journal/bulk-io.md.
+"""Divisions of the pacing window that showed no gain. The results are in journal/design/bulk-io.md.
 
     PYTHONPATH=$PWD/experiments/window_division DIVISION=halving python -m benchmarks.rebuild
 

@@ -1,4 +1,4 @@
-"""Scheduling policies that lost against niceness. The results are in journal/write-pause.md.
+"""Scheduling policies that lost against niceness. The results are in journal/design/write-pause.md.
 
 Select one for any benchmark:
 

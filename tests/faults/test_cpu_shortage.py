@@ -9,7 +9,7 @@ import pytest
 
 from tenantshift.verification.endpoints import read_endpoints
 from tenantshift.verification.write_load import WriteLoad, run_write_load
-from tests.postgres.support import create_postgres_cluster
+from tests.postgres.support.connections import create_postgres_cluster
 from tests.support.hosts import build_host, build_server, open_host_fleet
 
 pytestmark = pytest.mark.extended

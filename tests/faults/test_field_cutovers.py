@@ -1,4 +1,7 @@
-"""Cutover failures reported against other migration tools. See journal/history-checker.md."""
+"""Cutover failures reported against other migration tools.
+
+See journal/design/history-checker.md.
+"""
 
 import pytest
 

@@ -1,4 +1,7 @@
-"""Drain and rebalance failures reported against other tools. See journal/history-checker.md."""
+"""Drain and rebalance failures reported against other tools.
+
+See journal/design/history-checker.md.
+"""
 
 import random
 

@@ -1,4 +1,7 @@
-"""Waits that only the risk of a lost write could end. See journal/cutover-bounds.md."""
+"""Waits that only the risk of a lost write could end.
+
+See journal/bugs/failover/cutover-bounds.md.
+"""
 
 import pytest
 

@@ -11,8 +11,8 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from tenantshift.postgres.programs import find_client_program
-from tests.postgres.support import connect_to_server, get_password
+from tenantshift.postgres.sql.programs import find_client_program
+from tests.postgres.support.connections import connect_to_server, get_password
 from tests.support.cluster import Cluster, create_fleet
 
 FIXTURES_DIRECTORY = Path(__file__).with_name("fixtures")

@@ -8,8 +8,8 @@ import pytest
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import read_deployment
 from tenantshift.launcher.state import StateDirectory
-from tenantshift.postgres.ledger_store import read_identity, read_ledger
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.postgres.state.ledger_store import read_identity, read_ledger
 from tenantshift.protocol.types import CopyId, CopyRole
 from tenantshift.verification.polling import wait_until
 from tests.formats.generate_fixtures import (
@@ -18,7 +18,7 @@ from tests.formats.generate_fixtures import (
     LARGE_VALUE,
     run_client_program,
 )
-from tests.postgres.support import connect_to_server, create_postgres_cluster
+from tests.postgres.support.connections import connect_to_server, create_postgres_cluster
 
 pytestmark = pytest.mark.parametrize(
     "fixture_directory", sorted(FIXTURES_DIRECTORY.iterdir()), ids=lambda path: path.name

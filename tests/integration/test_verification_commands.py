@@ -14,7 +14,11 @@ from tenantshift.verification.polling import wait_until
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.routes import check_cached_routes
 from tenantshift.verification.workload import Workload
-from tests.postgres.support import connect_to_tenant, create_postgres_cluster, fetch_value
+from tests.postgres.support.connections import (
+    connect_to_tenant,
+    create_postgres_cluster,
+    fetch_value,
+)
 
 
 @pytest.fixture

@@ -14,10 +14,10 @@ from urllib.parse import urlsplit
 import msgspec
 import pytest
 
-from tenantshift.orchestrator.admin.attempts import MAX_TRANSIT_SECONDS
 from tenantshift.orchestrator.api.app import ROUTES
 from tenantshift.orchestrator.api.dispatch import encode_errors
-from tenantshift.orchestrator.leases import LEASE_TIMEOUT_SECONDS
+from tenantshift.orchestrator.consistency.attempts import MAX_TRANSIT_SECONDS
+from tenantshift.orchestrator.core.leases import LEASE_TIMEOUT_SECONDS
 from tenantshift.protocol.admin import TenantDeletion
 from tenantshift.protocol.errors import OutcomeUnknownError
 from tenantshift.runtime.admin_transport import HttpTransport

@@ -6,7 +6,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from playwright.sync_api import expect
 
-from tenantshift.orchestrator.admin.attempts import MAX_TRANSIT_SECONDS
+from tenantshift.orchestrator.consistency.attempts import MAX_TRANSIT_SECONDS
 from tenantshift.verification.polling import wait_until
 from tests.support.cluster import COPY_FAILPOINT
 from tests.support.dashboard import click_button, open_dashboard

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.postgres.standby_agent import stop_standby_agent
+from tests.postgres.support.standby_agent import stop_standby_agent
 
 
 @pytest.fixture

@@ -5,8 +5,8 @@ import asyncio
 from tenantshift.catalog.stores.remote import RemoteStore, register_store_handlers
 from tenantshift.dbserver.member import Member
 from tenantshift.dbserver.settings import DbServerSettings
+from tenantshift.orchestrator.core.settings import OrchestratorSettings
 from tenantshift.orchestrator.orchestrator import Orchestrator
-from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.failpoints import failpoint_handler
 from tenantshift.protocol.network import Dispatcher

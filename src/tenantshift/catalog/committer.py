@@ -3,7 +3,7 @@
 A function waits while another commit of this process holds one of its keys, or while
 `MAX_CONCURRENT_COMMITS` are running. The waiting functions then run in order on one cached
 snapshot, and commit as one store transaction. A commit costs far more CPU than a function, in the
-store and in every orchestrator that watches it. See journal/admission.md.
+store and in every orchestrator that watches it. See journal/design/admission.md.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""Adapts the amount of bulk work to the latency of tenants' requests. See journal/pacing.md.
+"""Adapts the amount of bulk work to the latency of tenants' requests. See journal/design/pacing.md.
 
 All bulk work pauses briefly at the same Unix times, on every machine. Requests during a pause show
 the latency without that work, so delays that have another cause do not slow it down.

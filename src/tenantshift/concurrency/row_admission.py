@@ -1,6 +1,6 @@
 """Bounds the row requests in flight to one server, and refuses the heaviest tenants' excess.
 
-Routers and stand-in primaries each run one per server. See journal/overload.md.
+Routers and stand-in primaries each run one per server. See journal/design/overload.md.
 """
 
 import asyncio

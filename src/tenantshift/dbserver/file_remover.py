@@ -1,4 +1,4 @@
-"""Unlinks many files with few device requests. See journal/bulk-io.md.
+"""Unlinks many files with few device requests. See journal/design/bulk-io.md.
 
 On ext4 with `discard` and no journal, each unlink waits for a discard of its own. Here threads
 unlink neighbouring files in the idle I/O class, so that their discards queue up and merge.

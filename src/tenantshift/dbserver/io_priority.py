@@ -1,4 +1,4 @@
-"""The I/O scheduling class of the calling thread. See ioprio_set(2) and journal/bulk-io.md.
+"""The I/O scheduling class of the calling thread. See ioprio_set(2) and journal/design/bulk-io.md.
 
 The `mq-deadline` and `bfq` schedulers hold a request of the idle class while any other is in
 flight. So commits go first, and the held requests for adjacent blocks merge into one.

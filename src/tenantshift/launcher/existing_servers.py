@@ -6,10 +6,10 @@ import os
 from tenantshift.launcher.fleet import FleetConfig
 from tenantshift.launcher.secret_files import store_password
 from tenantshift.launcher.state import StateDirectory
-from tenantshift.postgres.hosts import build_connection_parameters, connect_to_primaries
-from tenantshift.postgres.instance_marker import refuse_other_ledgers
-from tenantshift.postgres.ledger_store import read_identity
-from tenantshift.postgres.takeover import build_ownership_error
+from tenantshift.postgres.failover.instance_marker import refuse_other_ledgers
+from tenantshift.postgres.failover.takeover import build_ownership_error
+from tenantshift.postgres.sql.hosts import build_connection_parameters, connect_to_primaries
+from tenantshift.postgres.state.ledger_store import read_identity
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tenantshift.protocol.postgres import format_password_key
 from tenantshift.runtime.libpq import split_password

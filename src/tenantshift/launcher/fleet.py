@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from tenantshift.dbserver.settings import DEFAULT_PACING_DELAY_MS
-from tenantshift.postgres.settings import DEFAULT_MAX_RETAINED_WAL_BYTES
+from tenantshift.postgres.state.settings import DEFAULT_MAX_RETAINED_WAL_BYTES
 from tenantshift.protocol.admin import Count, Labels, LoadWeight, Name, PositiveCount
 from tenantshift.protocol.types import DriverName, ServerLimits
 

@@ -17,7 +17,7 @@ from tenantshift.postgres.instance.settings import (
     InstanceSettings,
     PatroniSettings,
 )
-from tenantshift.postgres.settings import AgentSettings
+from tenantshift.postgres.state.settings import AgentSettings
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.postgres import (
     AGENT_COUNT,

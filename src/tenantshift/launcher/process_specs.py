@@ -11,7 +11,7 @@ from tenantshift.launcher.fleet_file import check_unique_names
 from tenantshift.launcher.layout import Layout, ProcessIdentity, ProcessSpec
 from tenantshift.launcher.postgres import build_poolers, build_postgres_server
 from tenantshift.launcher.state import ProcessRole
-from tenantshift.orchestrator.settings import OrchestratorSettings
+from tenantshift.orchestrator.core.settings import OrchestratorSettings
 from tenantshift.protocol.types import DriverName
 
 

@@ -10,14 +10,14 @@ from tenantshift.launcher.deployment import read_deployment
 from tenantshift.launcher.layout import Layout
 from tenantshift.launcher.postgres import build_postgres_server
 from tenantshift.launcher.state import StateDirectory
-from tenantshift.postgres.hosts import (
+from tenantshift.postgres.sql.hosts import (
     SEARCH_TIMEOUT_SECONDS,
     build_connection_parameters,
     close_after_timeout,
     connect_to_primaries,
 )
-from tenantshift.postgres.ledger_store import read_identity
-from tenantshift.postgres.settings import AgentSettings
+from tenantshift.postgres.state.ledger_store import read_identity
+from tenantshift.postgres.state.settings import AgentSettings
 from tenantshift.protocol.admin import ServerView
 from tenantshift.protocol.errors import RefusedError, TenantshiftError
 from tenantshift.protocol.types import DriverName

@@ -5,8 +5,8 @@ import asyncio
 from tenantshift.catalog.etcd.store import EtcdStore
 from tenantshift.catalog.stores.connect import connect_store
 from tenantshift.orchestrator.api.app import serve_admin_api
+from tenantshift.orchestrator.core.settings import OrchestratorSettings
 from tenantshift.orchestrator.orchestrator import Orchestrator
-from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.runtime.hooks import HookRunner
 from tenantshift.runtime.process import ProcessContext, run_process
 

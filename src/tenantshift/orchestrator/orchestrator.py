@@ -6,11 +6,11 @@ import structlog
 
 from tenantshift.catalog.store import Store, StoreError, open_session
 from tenantshift.handoff.administration import RunHook
-from tenantshift.orchestrator.core import OrchestratorCore, open_catalog
-from tenantshift.orchestrator.heartbeats import HeartbeatTable
-from tenantshift.orchestrator.problems import ProblemReporter
-from tenantshift.orchestrator.services import Services
-from tenantshift.orchestrator.settings import OrchestratorSettings
+from tenantshift.orchestrator.core.context import OrchestratorCore, open_catalog
+from tenantshift.orchestrator.core.heartbeats import HeartbeatTable
+from tenantshift.orchestrator.core.problems import ProblemReporter
+from tenantshift.orchestrator.core.settings import OrchestratorSettings
+from tenantshift.orchestrator.session.services import Services
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, UnavailableError
 from tenantshift.protocol.network import ForwardingDispatcher

@@ -71,7 +71,7 @@ def choose_max_draining(max_unavailable: int, servers: Collection[Server]) -> in
 
     A draining server still serves. Each further drain fills one more server at a time, and costs
     about one server's tenants in extra moves. That pays only while other machines would idle, so
-    servers that share hosts count as fewer. See journal/campaigns.md.
+    servers that share hosts count as fewer. See journal/design/campaigns.md.
     """
     server_count = count_independent_servers(servers)
     max_count = (server_count - _RESERVED_SERVER_COUNT) // 2  # A drain also occupies a target.

@@ -1,4 +1,4 @@
-"""How many converted servers a campaign's drain fills at once. See journal/campaigns.md."""
+"""How many converted servers a campaign's drain fills at once. See journal/design/campaigns.md."""
 
 import numpy as np
 

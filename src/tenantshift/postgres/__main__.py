@@ -3,7 +3,7 @@
 from prometheus_client import Gauge
 
 from tenantshift.postgres.agent import Agent
-from tenantshift.postgres.settings import AgentSettings
+from tenantshift.postgres.state.settings import AgentSettings
 from tenantshift.runtime.hooks import HookRunner
 from tenantshift.runtime.http_endpoints import serve_process_http
 from tenantshift.runtime.process import ProcessContext, run_process

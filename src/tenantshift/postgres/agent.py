@@ -20,42 +20,42 @@ from tenantshift.handoff.ledger_check import (
     request_repeated_verdict,
 )
 from tenantshift.handoff.service import ServerService
-from tenantshift.postgres import takeover
-from tenantshift.postgres.blocked_drops import report_blocked_drops
-from tenantshift.postgres.closed_databases import admit_clients, close_old_disk
-from tenantshift.postgres.driver import PostgresDriver
-from tenantshift.postgres.etcd_monitor import PatroniEtcdMonitor
-from tenantshift.postgres.facts import collect_facts
-from tenantshift.postgres.hosts import (
-    PrimaryHost,
-    build_connection_parameters,
-    connect_to_primaries,
-    parse_hosts,
-)
-from tenantshift.postgres.import_names import restore_original_names
-from tenantshift.postgres.instance_marker import mark_instance, plan_instance_claim
-from tenantshift.postgres.ledger_store import LedgerStore, read_identity, start_generation
-from tenantshift.postgres.lost_clients import terminate_lost_clients
-from tenantshift.postgres.lost_commits import (
+from tenantshift.postgres.failover import takeover
+from tenantshift.postgres.failover.instance_marker import mark_instance, plan_instance_claim
+from tenantshift.postgres.failover.lost_commits import (
     clear_lost_commits,
     has_lost_commits,
     has_restarted,
     mark_lost_commits,
     record_start,
 )
-from tenantshift.postgres.patroni_monitor import PatroniMonitor
-from tenantshift.postgres.peers import AgentStatus, ProbeAgent, probe_agents
-from tenantshift.postgres.poolers import PoolerClient
-from tenantshift.postgres.postmaster_monitor import monitor_postmaster
-from tenantshift.postgres.primary import REQUEST_ROUTES, AgentPrimary
-from tenantshift.postgres.promotion_notice import PromotionNotice
-from tenantshift.postgres.saved_wal import WalSaver
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SessionLostError, SqlBusyError, SqlError, SqlSession
-from tenantshift.postgres.settings import AgentSettings
-from tenantshift.postgres.stale_primary import PrimaryCheck, check_primary_is_current
-from tenantshift.postgres.standbys import StandbyMonitor
-from tenantshift.postgres.superseded_primary import list_rival_primaries
+from tenantshift.postgres.failover.peers import AgentStatus, ProbeAgent, probe_agents
+from tenantshift.postgres.failover.promotion_notice import PromotionNotice
+from tenantshift.postgres.failover.saved_wal import WalSaver
+from tenantshift.postgres.failover.stale_primary import PrimaryCheck, check_primary_is_current
+from tenantshift.postgres.failover.superseded_primary import list_rival_primaries
+from tenantshift.postgres.fencing.closed_databases import admit_clients, close_old_disk
+from tenantshift.postgres.generation import REQUEST_ROUTES, AgentPrimary
+from tenantshift.postgres.monitors.blocked_drops import report_blocked_drops
+from tenantshift.postgres.monitors.etcd import PatroniEtcdMonitor
+from tenantshift.postgres.monitors.facts import collect_facts
+from tenantshift.postgres.monitors.lost_clients import terminate_lost_clients
+from tenantshift.postgres.monitors.patroni import PatroniMonitor
+from tenantshift.postgres.monitors.postmaster import monitor_postmaster
+from tenantshift.postgres.moves.driver import PostgresDriver
+from tenantshift.postgres.moves.import_names import restore_original_names
+from tenantshift.postgres.sql.hosts import (
+    PrimaryHost,
+    build_connection_parameters,
+    connect_to_primaries,
+    parse_hosts,
+)
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SessionLostError, SqlBusyError, SqlError, SqlSession
+from tenantshift.postgres.state.ledger_store import LedgerStore, read_identity, start_generation
+from tenantshift.postgres.state.pooler_client import PoolerClient
+from tenantshift.postgres.state.settings import AgentSettings
+from tenantshift.postgres.state.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.export import ExportContext
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.protocol import membership

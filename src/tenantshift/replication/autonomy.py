@@ -6,7 +6,8 @@ They are then autonomous: they change `in_sync` and elect primaries among themse
 rules for an old catalog. The primary withdraws autonomy before it confirms `in_sync` again.
 
 That takes all members, so it is too late if one fails together with the control plane. A server
-that shares a host with its control plane is therefore always autonomous. See journal/autonomy.md.
+that shares a host with its control plane is therefore always autonomous. See
+journal/design/autonomy.md.
 """
 
 from collections.abc import Sequence

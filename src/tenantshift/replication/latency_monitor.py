@@ -1,4 +1,7 @@
-"""Notices within 200 ms that one standby delays commits or reads. See journal/failover.md."""
+"""Notices within 200 ms that one standby delays commits or reads.
+
+See journal/design/failover.md.
+"""
 
 import asyncio
 from collections.abc import Callable, Sequence

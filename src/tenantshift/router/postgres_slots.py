@@ -1,7 +1,8 @@
 """Divides a client's connections to one PostgreSQL server among that server's copies.
 
 Opening a connection costs as much CPU time as dozens of requests. So a copy with a backlog takes a
-connection only from one that keeps more. See journal/postgres-interference.md and overload.md.
+connection only from one that keeps more. See journal/design/postgres-interference.md and
+overload.md.
 """
 
 import asyncio

@@ -17,7 +17,7 @@ MAX_WINDOW_BYTES = 4 << 20
 """For each server. This is 512 small requests, of which one tenant gets at most half."""
 _SLOW_REPLY_SECONDS = {DriverName.POSTGRES: 0.06}
 """PostgreSQL has no queue that a move could bypass: each request in flight is a process that
-competes with the move for CPU time. See journal/overload.md."""
+competes with the move for CPU time. See journal/design/overload.md."""
 
 RowBackend = Callable[[Destination, RowRequest], Awaitable[RowResult | Redirect]]
 """Tries a row request once on one kind of server, within its `timeout_seconds`."""

@@ -2,7 +2,7 @@
 
 A write that is sent to a paused or isolated member has an unknown outcome, and cannot be retried.
 So a link sends requests only to a member that has recently answered as the primary, and holds
-them while an earlier request is stalled. See journal/router-failover.md.
+them while an earlier request is stalled. See journal/design/router-failover.md.
 """
 
 import asyncio
@@ -31,7 +31,7 @@ MAX_TIMER_LAG_SECONDS = 0.1
 FIRST_STANDBY_PROBE_DELAY_SECONDS = 2.5  # while the first connection is being made
 STANDBY_PROBE_DELAY_SECONDS = 0.5
 """No standby replaces a silent primary sooner. Probing them earlier would triple the connections
-and probes of a router that is merely short of CPU. See journal/connections.md."""
+and probes of a router that is merely short of CPU. See journal/design/connections.md."""
 
 
 class StandbyProbePermit:

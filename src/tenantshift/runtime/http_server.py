@@ -1,4 +1,5 @@
-"""A small HTTP/1.1 server on httptools, for the data path (journal/data-api-http-server.md)."""
+"""A small HTTP/1.1 server on httptools, for the data path
+(journal/design/data-api-http-server.md)."""
 
 import asyncio
 import contextlib

@@ -1,7 +1,7 @@
 import pytest
 
 from tests.postgres.access.tenants import AdoptedTenant
-from tests.postgres.support import (
+from tests.postgres.support.connections import (
     create_postgres_cluster,
 )
 

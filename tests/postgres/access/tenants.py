@@ -8,12 +8,12 @@ import psycopg
 
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 from tenantshift.verification.polling import wait_until
-from tests.postgres.standby_agent import stop_standby_agent
-from tests.postgres.support import (
+from tests.postgres.support.connections import (
     connect_to_server,
     connect_to_tenant,
     fetch_value,
 )
+from tests.postgres.support.standby_agent import stop_standby_agent
 
 SOURCE, TARGET = "db-0", "db-1"
 LOGIN = "LOGIN PASSWORD 'first'"

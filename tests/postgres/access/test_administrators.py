@@ -6,7 +6,7 @@ from tenantshift.verification.cluster import CommandError
 from tests.postgres.access.tenants import SOURCE, TARGET, AdoptedTenant
 from tests.postgres.access.test_foreign_groups import grant_table
 from tests.postgres.access.test_grantors import OWNERS_GRANT, assert_owner_revokes_membership
-from tests.postgres.support import create_postgres_cluster
+from tests.postgres.support.connections import create_postgres_cluster
 
 VERSION_15 = "db-2"
 

@@ -16,8 +16,8 @@ from tests.postgres.access.tenants import (
     store_password,
     wait_for_disabled_owner,
 )
-from tests.postgres.poolers import list_sidecars
-from tests.postgres.support import connect_to_tenant, create_postgres_cluster
+from tests.postgres.support.connections import connect_to_tenant, create_postgres_cluster
+from tests.postgres.support.poolers import list_sidecars
 
 REMOVAL_STATEMENT = "ALTER ROLE {0} RENAME TO {0}_old"  # A schema template prevents DROP ROLE.
 VERIFIER_QUERY = "SELECT rolpassword FROM pg_authid WHERE rolname = '{0}'"

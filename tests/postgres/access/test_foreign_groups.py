@@ -3,7 +3,7 @@
 import pytest
 
 from tests.postgres.access.tenants import LOGIN, SOURCE, TARGET, AdoptedTenant
-from tests.postgres.support import connect_to_server
+from tests.postgres.support.connections import connect_to_server
 
 
 def grant_table(tenant, group, server=SOURCE):

@@ -9,8 +9,8 @@ from psycopg import sql
 
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 from tenantshift.verification.polling import wait_until
-from tests.postgres import support
-from tests.postgres.external_server import add_external_server, run_external_server
+from tests.postgres.support import connections as support
+from tests.postgres.support.external_server import add_external_server, run_external_server
 from tests.support.hosts import build_host, build_server, open_host_fleet
 
 PASSWORDS = {

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.postgres.access.tenants import LOGIN, SOURCE, TARGET, AdoptedTenant
-from tests.postgres.support import connect_to_server, create_postgres_cluster
+from tests.postgres.support.connections import connect_to_server, create_postgres_cluster
 
 GRANTS_QUERY = """
 SELECT member::regrole::text, grantor::regrole::text, admin_option, inherit_option, set_option

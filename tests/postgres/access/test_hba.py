@@ -8,7 +8,7 @@ import pytest
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.access.tenants import LOGIN, SOURCE, TARGET
-from tests.postgres.support import (
+from tests.postgres.support.connections import (
     connect_to_server,
 )
 

@@ -5,7 +5,7 @@ import pytest
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.access.tenants import LOGIN, SOURCE, TARGET, AdoptedTenant
-from tests.postgres.support import connect_to_server, fetch_value
+from tests.postgres.support.connections import connect_to_server, fetch_value
 
 
 def execute_as_owner(tenant, statement):

@@ -10,13 +10,13 @@ import pytest
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.access.tenants import LOGIN, SOURCE, TARGET, AdoptedTenant, can_log_in
-from tests.postgres.poolers import get_pooler_address
-from tests.postgres.support import (
+from tests.postgres.support.connections import (
     connect_to_server,
     create_postgres_cluster,
     fetch_value,
     get_standby_agent,
 )
+from tests.postgres.support.poolers import get_pooler_address
 
 CLIENT_ADDRESS = "127.0.0.2"
 

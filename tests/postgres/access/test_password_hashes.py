@@ -3,7 +3,7 @@
 import pytest
 
 from tenantshift.protocol.password_hashes import derive_verifier, is_hash_of_password
-from tests.postgres.external_server import run_external_server
+from tests.postgres.support.external_server import run_external_server
 
 
 @pytest.fixture(scope="module")

@@ -7,14 +7,14 @@ import time
 import pytest
 
 from tenantshift.postgres.access import commit_times
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.shard_directories import ShardDirectories
+from tenantshift.postgres.routing.shard_directories import ShardDirectories
+from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.password_hashes import derive_verifier
 from tenantshift.protocol.poolers import GetVerifierHistory, ReplaceVerifier
 from tenantshift.protocol.postgres import DatabaseLocation
 from tests.postgres.access.tenants import SOURCE, can_log_in
-from tests.postgres.support import (
+from tests.postgres.support.connections import (
     MAJOR_VERSION,
     connect_to_server,
     create_postgres_cluster,

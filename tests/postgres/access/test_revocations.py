@@ -22,8 +22,8 @@ from tests.postgres.access.tenants import (
     store_password,
     wait_for_disabled_owner,
 )
-from tests.postgres.poolers import wait_for_problem
-from tests.postgres.support import connect_to_server, create_postgres_cluster
+from tests.postgres.support.connections import connect_to_server, create_postgres_cluster
+from tests.postgres.support.poolers import wait_for_problem
 
 PUBLIC_LOGIN_QUERY = "SELECT 1 FROM tenantshift.public_logins WHERE role_name = '{0}_analyst'"
 

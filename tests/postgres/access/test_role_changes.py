@@ -8,8 +8,8 @@ from dataclasses import dataclass, field
 import psycopg
 import pytest
 
-from tenantshift.postgres.server import APPLICATION_NAME
-from tests.postgres.support import connect_to_server, create_postgres_cluster
+from tenantshift.postgres.sql.server import APPLICATION_NAME
+from tests.postgres.support.connections import connect_to_server, create_postgres_cluster
 
 SERVERS = ("db-0", "db-1", "db-2")
 MOVE_COUNT = 8

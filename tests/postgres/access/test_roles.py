@@ -9,7 +9,7 @@ from psycopg.types.hstore import register_hstore
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.access.tenants import LOGIN, SOURCE, TARGET, AdoptedTenant
-from tests.postgres.support import (
+from tests.postgres.support.connections import (
     connect_to_server,
     open_library_client,
 )

@@ -21,7 +21,7 @@ from tests.postgres.differential.database import (
     run_transaction,
 )
 from tests.postgres.differential.scenario import Scenario
-from tests.postgres.reconnection import reconnect_after_cutover
+from tests.postgres.support.reconnection import reconnect_after_cutover
 
 SOURCE, TARGET, REFERENCE = "source", "target", "reference"
 WRITER_COUNT = 2

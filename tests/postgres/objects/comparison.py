@@ -6,7 +6,7 @@ import subprocess
 
 import psycopg
 
-from tenantshift.postgres.programs import find_client_program
+from tenantshift.postgres.sql.programs import find_client_program
 
 # What pg_dump omits.
 CATALOG_QUERIES = (

@@ -15,7 +15,7 @@ from psycopg.conninfo import make_conninfo
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.objects.comparison import describe_database, format_difference
-from tests.postgres.support import create_slow_request_client
+from tests.postgres.support.connections import create_slow_request_client
 
 SOURCE, TARGET, REFERENCE = "source", "target", "reference"
 WRITE_INTERVAL_SECONDS = 0.01

@@ -6,7 +6,7 @@ import pytest
 from psycopg.conninfo import conninfo_to_dict
 
 from tenantshift.postgres.schema.inventory import find_different_object, read_inventory
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.session import SqlSession
 from tests.postgres.objects.databases import REFERENCE, SOURCE, TARGET
 
 TABLE = "CREATE TABLE item (a int, b int);"

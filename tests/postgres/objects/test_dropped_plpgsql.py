@@ -11,7 +11,7 @@ from tests.postgres.objects.databases import (
     parse_case,
 )
 from tests.postgres.objects.test_templates import move_together
-from tests.postgres.support import fetch_value
+from tests.postgres.support.connections import fetch_value
 
 SETUP = """-- setup
 CREATE EXTENSION hstore;

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from tenantshift.postgres.server import DEFAULTS_MAX_AGE_SECONDS
+from tenantshift.postgres.sql.server import DEFAULTS_MAX_AGE_SECONDS
 from tests.postgres.objects.databases import (
     SOURCE,
     TARGET,

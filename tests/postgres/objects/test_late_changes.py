@@ -11,7 +11,7 @@ from tests.postgres.objects.databases import (
     parse_case,
     skip_if_unsupported,
 )
-from tests.postgres.support import fetch_value
+from tests.postgres.support.connections import fetch_value
 
 pytestmark = pytest.mark.parametrize("strategy", ["dump", "stream"])
 

@@ -10,7 +10,7 @@ from tests.postgres.objects.databases import (
     open_connection,
     parse_case,
 )
-from tests.postgres.support import fetch_value
+from tests.postgres.support.connections import fetch_value
 
 OLD_SERVER = REFERENCE
 EXTENSION_CASE = """-- superuser setup

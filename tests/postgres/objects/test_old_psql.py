@@ -4,11 +4,11 @@ import contextlib
 
 from psycopg.conninfo import conninfo_to_dict
 
-from tenantshift.postgres import programs
 from tenantshift.postgres.schema.restore import SchemaRestorer
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.sql import programs
+from tenantshift.postgres.sql.server import PostgresServer
 from tests.postgres.objects.databases import SOURCE, DatabasePair, open_connection, parse_case
-from tests.postgres.support import fetch_value
+from tests.postgres.support.connections import fetch_value
 
 CASE = parse_case(r"""
 -- database options

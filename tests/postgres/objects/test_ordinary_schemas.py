@@ -11,7 +11,7 @@ from tests.postgres.objects.databases import (
     open_connection,
     parse_case,
 )
-from tests.postgres.support import fetch_value
+from tests.postgres.support.connections import fetch_value
 
 PRIVATE_FUNCTION = """
 CREATE SCHEMA extensions; CREATE EXTENSION unaccent SCHEMA extensions;

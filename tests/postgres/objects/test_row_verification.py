@@ -12,7 +12,7 @@ from tests.postgres.objects.databases import (
     open_connection,
     parse_case,
 )
-from tests.postgres.support import fetch_value
+from tests.postgres.support.connections import fetch_value
 
 CASE = parse_case("""
 -- setup

@@ -7,7 +7,7 @@ import uuid
 import pytest
 from psycopg.conninfo import make_conninfo
 
-from tenantshift.postgres.server import DEFAULTS_MAX_AGE_SECONDS
+from tenantshift.postgres.sql.server import DEFAULTS_MAX_AGE_SECONDS
 from tests.postgres.objects.databases import (
     REFERENCE,
     SOURCE,

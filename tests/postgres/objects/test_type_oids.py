@@ -11,7 +11,7 @@ from tests.postgres.objects.databases import (
     parse_case,
 )
 from tests.postgres.objects.test_templates import move_together
-from tests.postgres.test_relation_oids import advance_counter
+from tests.postgres.transfer.test_relation_oids import advance_counter
 
 TYPES_CASE = parse_case(r"""
 -- setup

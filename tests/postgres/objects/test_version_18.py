@@ -5,7 +5,7 @@ import contextlib
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.sql.server import PostgresServer
 from tests.postgres.objects.databases import (
     REFERENCE,
     SOURCE,
@@ -14,7 +14,7 @@ from tests.postgres.objects.databases import (
     open_connection,
     parse_case,
 )
-from tests.postgres.support import fetch_value
+from tests.postgres.support.connections import fetch_value
 
 CASE = """
 -- setup

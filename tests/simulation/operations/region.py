@@ -6,9 +6,9 @@ import itertools
 from msgspec.structs import force_setattr
 
 from tenantshift.catalog.stores.remote import RemoteStore
+from tenantshift.orchestrator.core.settings import OrchestratorSettings
 from tenantshift.orchestrator.orchestrator import Orchestrator
 from tenantshift.orchestrator.recovery.lost_server import declare_server_lost
-from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.recovery import LossDeclaration

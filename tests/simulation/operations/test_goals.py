@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from tenantshift.catalog.store import MAX_READ_KEYS
 from tenantshift.catalog.stores.remote import RemoteStore
 from tenantshift.orchestrator.api.webhook import WebhookNotifier
+from tenantshift.orchestrator.core.operation_records import DELIVERY_CURSOR
 from tenantshift.orchestrator.operations import archive
 from tenantshift.orchestrator.operations.rebalancer import Rebalancer
-from tenantshift.orchestrator.operations.records import DELIVERY_CURSOR
 from tenantshift.protocol import admin
 from tenantshift.protocol.commands import CreateTenants
 from tenantshift.protocol.errors import RefusedError, UnavailableError

@@ -6,7 +6,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from tenantshift.dbserver.serving.driver import StandinDriver
-from tenantshift.orchestrator.heartbeats import ReceivedHeartbeat
+from tenantshift.orchestrator.core.heartbeats import ReceivedHeartbeat
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import MoveWaitingError, UnavailableError
 from tenantshift.protocol.server_problems import iterate_server_problems

@@ -16,7 +16,7 @@ from tenantshift.catalog.placements import write_placement
 from tenantshift.catalog.records import Placement
 from tenantshift.catalog.server_lifecycle import add_server, build_server_record, get_lifecycle_keys
 from tenantshift.catalog.store import open_session
-from tenantshift.orchestrator.core import open_catalog
+from tenantshift.orchestrator.core.context import open_catalog
 from tenantshift.protocol.admin import ServerSpec
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.types import Footprint, UsageReport

@@ -11,7 +11,7 @@ import operator
 from msgspec.structs import replace
 
 from tenantshift.catalog.admission import MoveRequest
-from tenantshift.orchestrator.moves import start_move
+from tenantshift.orchestrator.workflows.moves import start_move
 from tenantshift.protocol import admin
 from tenantshift.protocol.types import Footprint
 from tests.simulation.fleet import Fleet

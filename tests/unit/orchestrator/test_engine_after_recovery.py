@@ -8,8 +8,8 @@ from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.records import RegionRecord
 from tenantshift.catalog.store import Change, Transaction, open_session
 from tenantshift.catalog.tables import Table
-from tenantshift.orchestrator.engine import Workflow, WorkflowEngine
-from tenantshift.orchestrator.fleet import FleetView
+from tenantshift.orchestrator.core.engine import Workflow, WorkflowEngine
+from tenantshift.orchestrator.core.fleet import FleetView
 from tests.support.memory_store import MemoryStore
 
 

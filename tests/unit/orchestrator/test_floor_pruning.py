@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from tenantshift.orchestrator import floor_pruning
+from tenantshift.orchestrator.workflows import floor_pruning
 from tenantshift.protocol.commands import CreateTenants, RunExport, StartImport
 from tenantshift.protocol.errors import CatalogMismatchError
 from tests.unit.orchestrator.region import simulate

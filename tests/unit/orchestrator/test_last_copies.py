@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status
+from tenantshift.orchestrator.consistency.live_copy import fetch_copy_status
 from tenantshift.orchestrator.recovery.lost_server import declare_server_lost
 from tenantshift.orchestrator.workflows import retired_copy
 from tenantshift.protocol.admin import ServerSpec

@@ -3,7 +3,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tenantshift.orchestrator.failover import REPORTED_POSITIONS
+from tenantshift.orchestrator.membership.failover import REPORTED_POSITIONS
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import (
     NotFoundError,

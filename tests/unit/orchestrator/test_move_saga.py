@@ -3,7 +3,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tenantshift.orchestrator.retention import Retention
+from tenantshift.orchestrator.core.retention import Retention
 from tenantshift.protocol import admin
 from tests.unit.orchestrator.region import simulate
 

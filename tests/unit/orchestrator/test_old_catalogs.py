@@ -6,10 +6,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tenantshift.orchestrator.core.retention import Retention
 from tenantshift.orchestrator.recovery import backup
 from tenantshift.orchestrator.recovery.accepted_rollback import accept_server_rollback
 from tenantshift.orchestrator.recovery.forced_start import force_server_start
-from tenantshift.orchestrator.retention import Retention
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import (
     PreconditionFailedError,

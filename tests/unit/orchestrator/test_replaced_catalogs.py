@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.keys import SERVERS
 from tenantshift.dbserver.member import Member
-from tenantshift.orchestrator import core
+from tenantshift.orchestrator.core import context as core
 from tenantshift.protocol import admin
 from tests.unit.orchestrator.region import simulate
 

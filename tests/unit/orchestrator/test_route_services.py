@@ -9,8 +9,9 @@ from tenantshift.catalog.client import Catalog
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.records import Placement
 from tenantshift.catalog.store import MAX_READ_KEYS, StoreSession, Transaction
-from tenantshift.orchestrator import recent_routes, route_feed
-from tenantshift.orchestrator.route_lookup import MAX_QUEUE_SECONDS, RouteLookup
+from tenantshift.orchestrator.routing import feed as route_feed
+from tenantshift.orchestrator.routing import recent_routes
+from tenantshift.orchestrator.routing.lookup import MAX_QUEUE_SECONDS, RouteLookup
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.routing import FeedCursor, ListRoutes, LookupRoutes, Route

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from tenantshift.orchestrator import routing
 from tenantshift.orchestrator.operations import snapshot
+from tenantshift.orchestrator.routing import service as routing
 from tenantshift.protocol import admin
 from tenantshift.protocol.commands import ActivateImport, CreateTenants, RunExport
 from tenantshift.protocol.routing import PollRoutes

@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from tenantshift.orchestrator import password_rotation
-from tenantshift.orchestrator.password_rotation import (
+from tenantshift.orchestrator.postgres import password_rotation
+from tenantshift.orchestrator.postgres.password_rotation import (
     choose_common_verifier,
     choose_equivalent_verifier,
 )

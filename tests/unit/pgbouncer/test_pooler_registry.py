@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tenantshift.orchestrator import pooler_registry
+from tenantshift.orchestrator.core import pooler_registry
 from tenantshift.protocol.poolers import AnnouncePoolers
 from tenantshift.protocol.postgres import PoolerInstance
 

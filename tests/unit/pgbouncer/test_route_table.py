@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from tenantshift.orchestrator.password_rotation import choose_common_verifier
+from tenantshift.orchestrator.postgres.password_rotation import choose_common_verifier
 from tenantshift.pgbouncer.instance import files
 from tenantshift.pgbouncer.instance.route_table import RouteTable
 from tenantshift.protocol.poolers import VerifierHistory

@@ -1,8 +1,8 @@
 import pytest
 
-from tenantshift.postgres.disks import parse_disks
-from tenantshift.postgres.resources import compute_max_moves, compute_max_streams
-from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.monitors.disks import parse_disks
+from tenantshift.postgres.monitors.resources import compute_max_moves, compute_max_streams
+from tenantshift.postgres.sql.session import SqlError
 
 GIB = 1 << 30
 HEADER = "Filesystem 1024-blocks Used Available Capacity Mounted on\n"

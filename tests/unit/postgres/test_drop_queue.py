@@ -1,7 +1,7 @@
 import asyncio
 
-from tenantshift.postgres.drop_queue import BATCH_SIZE, DropQueue
-from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.lifecycle.drop_queue import BATCH_SIZE, DropQueue
+from tenantshift.postgres.sql.session import SqlError
 
 
 class FakeServer:

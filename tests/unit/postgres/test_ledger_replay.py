@@ -6,7 +6,7 @@ import msgspec
 
 from tenantshift.handoff.records import FloorsPruned, KeyGenerated
 from tenantshift.handoff.state import LedgerState
-from tenantshift.postgres.ledger_store import read_ledger
+from tenantshift.postgres.state.ledger_store import read_ledger
 
 
 async def test_log_of_an_earlier_version_with_a_repeated_record_is_replayed():

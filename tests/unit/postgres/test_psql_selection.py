@@ -2,7 +2,7 @@
 
 import pytest
 
-from tenantshift.postgres import programs
+from tenantshift.postgres.sql import programs
 
 
 @pytest.mark.parametrize(("commands", "expected"), [(r"\restrict", "17"), (r"\quit", "16")])

@@ -1,7 +1,7 @@
 import pytest
 
-from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.schema.schema_roles import SchemaRole, create_normalizer
+from tenantshift.postgres.sql.quoting import quote_identifier
 
 
 def normalize_for_each_role(script):

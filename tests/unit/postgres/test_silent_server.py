@@ -4,7 +4,7 @@ from unittest import mock
 import pytest
 
 from tenantshift.postgres.agent import SILENCE_TIMEOUT_SECONDS, Agent
-from tenantshift.postgres.peers import ProbeAgent
+from tenantshift.postgres.failover.peers import ProbeAgent
 
 
 @pytest.mark.parametrize(

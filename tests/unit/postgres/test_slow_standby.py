@@ -2,7 +2,7 @@ import asyncio
 
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.records import DeferralsEnded
-from tenantshift.postgres.ledger_store import LedgerStore
+from tenantshift.postgres.state.ledger_store import LedgerStore
 from tenantshift.protocol.types import LogPosition
 
 

@@ -1,6 +1,6 @@
 import pytest
 
-from tenantshift.postgres.synchronous_standbys import parse_synchronous_standbys
+from tenantshift.postgres.state.synchronous_standbys import parse_synchronous_standbys
 
 
 @pytest.mark.parametrize(

@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
-from tenantshift.postgres import takeover
-from tenantshift.postgres.ledger_store import StoredIdentity
+from tenantshift.postgres.failover import takeover
+from tenantshift.postgres.state.ledger_store import StoredIdentity
 from tenantshift.protocol.types import LogPosition
 
 

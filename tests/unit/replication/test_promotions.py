@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from tenantshift.catalog.keys import CAPACITIES, REGION, REMOVED_SERVERS, SERVERS
 from tenantshift.catalog.records import CapacityRecord, RegionRecord, ServerRecord
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.failover import change_in_sync, promote_member
-from tenantshift.orchestrator.recovery.detection import adopt_assignment
+from tenantshift.orchestrator.consistency.detection import adopt_assignment
+from tenantshift.orchestrator.membership.failover import change_in_sync, promote_member
 from tenantshift.protocol.membership import (
     ProposeInSync,
     ReplicaConfiguration,

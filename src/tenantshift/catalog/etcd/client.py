@@ -1,7 +1,7 @@
 """A gRPC client of one etcd member.
 
 Only aetcd's generated stubs are used: its own client has no TLS, range limit or failover. See
-journal/etcd-client.md.
+journal/design/etcd-client.md.
 """
 
 import contextlib

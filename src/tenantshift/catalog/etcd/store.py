@@ -1,7 +1,7 @@
 """The catalog store on etcd. The member supervisors maintain the boot ID under `BOOT_ID_KEY`.
 
 Two guarantees of etcd do not hold in Debian's release, so this adapter adds them: that a read
-is never stale, and that a watch never skips changes. See journal/assumption-review.md.
+is never stale, and that a watch never skips changes. See journal/design/assumption-review.md.
 """
 
 import asyncio

@@ -8,7 +8,7 @@ cluster lose committed writes. Two rules prevent that from going unnoticed:
 2. A new cluster gets a new boot ID, and only once it has two voters. Each supervisor runs one etcd
    process, so at most one cluster can serve, even if the supervisors' statuses are stale.
 
-See journal/etcd-membership.md.
+See journal/design/etcd-membership.md.
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """Finds the other members of a sender's server that have the same table files.
 
 A move waits for the slowest of its connections, unless each receiver reads from all members of the
-source. See journal/streaming-copy.md.
+source. See journal/design/streaming-copy.md.
 """
 
 import asyncio

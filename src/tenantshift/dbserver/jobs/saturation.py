@@ -1,4 +1,6 @@
-"""Caps the pacing level while bulk work saturates a busy primary. See journal/peak-traffic.md.
+"""Caps the pacing level while bulk work saturates a busy primary.
+
+See journal/design/peak-traffic.md.
 
 Such a primary's backlog outlasts the pauses in which `PacingController` measures its base latency,
 so that base rises with the delay. The lowest recent median does not.

@@ -1,4 +1,7 @@
-"""Makes a worker yield the CPU to the processes that serve tenants. See journal/pacing.md."""
+"""Makes a worker yield the CPU to the processes that serve tenants.
+
+See journal/design/pacing.md.
+"""
 
 import asyncio
 import ctypes

@@ -13,8 +13,8 @@ from tenantshift.catalog.admission import CreationRequest, find_state_refusal
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.orchestrator.admin.lost_names import wait_for_dropped_routes
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
-from tenantshift.orchestrator.command_sender import Recipient, get_recipient
-from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.core.command_sender import Recipient, get_recipient
+from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, RefusedError
 from tenantshift.protocol.names import NAME_PATTERN

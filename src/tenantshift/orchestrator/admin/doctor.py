@@ -11,10 +11,10 @@ from tenantshift.catalog.records import ServerRecord
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
 from tenantshift.orchestrator.admin.preflight import inspect_databases
-from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.password_rotation import copy_verifier
-from tenantshift.orchestrator.poolers import diagnose_poolers
+from tenantshift.orchestrator.core.command_sender import get_recipient
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.postgres.password_rotation import copy_verifier
+from tenantshift.orchestrator.postgres.poolers import diagnose_poolers
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.postgres import (

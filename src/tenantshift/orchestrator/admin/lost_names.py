@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 from tenantshift.catalog.client import translate_read_errors
 from tenantshift.catalog.keys import PLACEMENTS
-from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.errors import UnavailableError
 
 WAIT_SECONDS = 3.0

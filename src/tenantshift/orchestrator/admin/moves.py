@@ -4,8 +4,8 @@ from datetime import UTC, datetime
 
 from tenantshift.catalog.keys import FINISHED_MOVES, OPEN_MOVES, get_history_name
 from tenantshift.catalog.records import MoveRecord
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.moves import advance_move, cancel_move
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.workflows.moves import advance_move, cancel_move
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import NotFoundError
 from tenantshift.protocol.types import MovePhase

@@ -9,7 +9,7 @@ import msgspec
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
-from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.admin import PlanView
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import TenantshiftError

@@ -9,12 +9,12 @@ from tenantshift.catalog.keys import FINISHED_MOVES, REGION
 from tenantshift.catalog.records import MoveRecord
 from tenantshift.catalog.servers import check_not_recovering, read_region
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.admin.audit import run_audit
 from tenantshift.orchestrator.admin.moves import MoveAdmin
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.routing import RoutingService
-from tenantshift.orchestrator.windows import list_region_windows, write_region_windows
-from tenantshift.orchestrator.witnesses import advance_witness_versions
+from tenantshift.orchestrator.consistency.audit import run_audit
+from tenantshift.orchestrator.consistency.witnesses import advance_witness_versions
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.windows import list_region_windows, write_region_windows
+from tenantshift.orchestrator.routing.service import RoutingService
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.problems import Problem

@@ -19,9 +19,9 @@ from tenantshift.catalog.server_lifecycle import (
 from tenantshift.catalog.servers import get_server_keys
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import map_concurrently
-from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.operations.records import OPERATIONS, find_campaign
+from tenantshift.orchestrator.core.command_sender import get_recipient
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.operation_records import OPERATIONS, find_campaign
 from tenantshift.orchestrator.operations.server_states import is_converting
 from tenantshift.orchestrator.workflows.server_removal import remove_server
 from tenantshift.protocol import admin

@@ -16,9 +16,9 @@ from tenantshift.catalog.servers import get_server_keys
 from tenantshift.catalog.tenants import MAX_TENANTS_PER_CREATION
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import map_concurrently
-from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.operations.reported_fleet import choose_servers
-from tenantshift.orchestrator.poolers import fetch_owners, wait_for_pooler_routes
+from tenantshift.orchestrator.postgres.poolers import fetch_owners, wait_for_pooler_routes
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import (
     InvalidRequestError,

@@ -9,9 +9,9 @@ from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.pins import find_pin_expiry
 from tenantshift.catalog.records import Placement
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.poolers import add_connection_urls
+from tenantshift.orchestrator.core.command_sender import get_recipient
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.postgres.poolers import add_connection_urls
 from tenantshift.protocol.admin import LiveCopyView, TenantView
 from tenantshift.protocol.commands import ListTenantUsage
 from tenantshift.protocol.errors import TenantshiftError

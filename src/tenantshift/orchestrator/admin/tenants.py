@@ -24,9 +24,9 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.admin.lost_names import wait_for_dropped_routes
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
 from tenantshift.orchestrator.admin.tenant_views import build_tenant_views, list_live_copies
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.moves import cancel_move
-from tenantshift.orchestrator.recovery.live_copy import confirm_live_copy
+from tenantshift.orchestrator.consistency.live_copy import confirm_live_copy
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.workflows.moves import cancel_move
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import (
     OutcomeUnknownError,

@@ -37,8 +37,8 @@ from tenantshift.orchestrator.api.fleet_metrics import FleetCollector
 from tenantshift.orchestrator.api.openapi import build_openapi_document
 from tenantshift.orchestrator.api.other_regions import OtherRegions
 from tenantshift.orchestrator.api.webhook import WebhookNotifier
-from tenantshift.orchestrator.services import Services
-from tenantshift.orchestrator.settings import OrchestratorSettings
+from tenantshift.orchestrator.core.settings import OrchestratorSettings
+from tenantshift.orchestrator.session.services import Services
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.runtime.body_budget import BodyBudget
 from tenantshift.runtime.process import ProcessContext

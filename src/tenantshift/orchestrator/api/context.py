@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from tenantshift.catalog.store import Store
 from tenantshift.orchestrator.api.other_regions import OtherRegions
-from tenantshift.orchestrator.services import Services
+from tenantshift.orchestrator.session.services import Services
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,10 +1,10 @@
 """Routes that apply only to PostgreSQL servers."""
 
 from tenantshift.orchestrator.admin import adoption, doctor
-from tenantshift.orchestrator.admin.attempts import check_request_is_current
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import HttpRouteTable
-from tenantshift.orchestrator.poolers import confirm_pool_mode
+from tenantshift.orchestrator.consistency.attempts import check_request_is_current
+from tenantshift.orchestrator.postgres.poolers import confirm_pool_mode
 from tenantshift.protocol import admin, postgres_admin
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.poolers import SetPoolMode

@@ -23,7 +23,7 @@ from tenantshift.catalog.store import (
 )
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.api.context import AdminContext
-from tenantshift.orchestrator.operations.records import DELIVERY_CURSOR
+from tenantshift.orchestrator.core.operation_records import DELIVERY_CURSOR
 from tenantshift.protocol.admin import OperationState, OperationView
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.runtime.credentials import Credentials

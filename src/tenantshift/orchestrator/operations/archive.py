@@ -8,13 +8,8 @@ from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION
 from tenantshift.catalog.keys import MOVE_TOTALS, get_history_name
 from tenantshift.catalog.records import MoveTotals
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.moves import cancel_move
-from tenantshift.orchestrator.operations.context import (
-    OperationContext,
-    SchedulingWorkflow,
-)
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.operation_records import (
     DELIVERY_CURSOR,
     FINISHED_OPERATION_NAMES,
     FINISHED_OPERATIONS,
@@ -25,12 +20,17 @@ from tenantshift.orchestrator.operations.records import (
     OperationRecord,
     Progress,
 )
+from tenantshift.orchestrator.operations.context import (
+    OperationContext,
+    SchedulingWorkflow,
+)
 from tenantshift.orchestrator.operations.server_states import (
     change_server,
     is_converting,
     release_server,
 )
 from tenantshift.orchestrator.operations.waiting import BLOCKED_RETRY_SECONDS
+from tenantshift.orchestrator.workflows.moves import cancel_move
 from tenantshift.protocol.types import Footprint, MovePhase
 
 MAX_FINISHED_OPERATIONS = 10_000

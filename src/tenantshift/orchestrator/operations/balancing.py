@@ -6,8 +6,8 @@ from dataclasses import replace
 from functools import partial
 
 from tenantshift.catalog.keys import SERVERS
+from tenantshift.orchestrator.core.operation_records import OperationRecord
 from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
-from tenantshift.orchestrator.operations.records import OperationRecord
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.snapshot import PlanningSnapshot
 from tenantshift.orchestrator.operations.states import conclude_state

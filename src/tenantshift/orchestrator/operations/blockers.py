@@ -3,8 +3,8 @@
 import contextlib
 from collections.abc import Iterator
 
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.operation_records import (
     OPERATIONS,
     OperationRecord,
 )

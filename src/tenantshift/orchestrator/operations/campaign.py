@@ -11,14 +11,7 @@ from msgspec.structs import replace
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.handoff.administration import RunHook
-from tenantshift.orchestrator.operations.balancing import balance_servers
-from tenantshift.orchestrator.operations.context import (
-    OperationContext,
-    OperationWorkflow,
-)
-from tenantshift.orchestrator.operations.conversion import start_conversion
-from tenantshift.orchestrator.operations.early_refill import describe_campaign
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.operation_records import (
     OPERATIONS,
     OperationRecord,
     count_allowed_drains,
@@ -30,6 +23,14 @@ from tenantshift.orchestrator.operations.records import (
     set_operation_state,
     set_stages,
 )
+from tenantshift.orchestrator.core.windows import describe_window_wait
+from tenantshift.orchestrator.operations.balancing import balance_servers
+from tenantshift.orchestrator.operations.context import (
+    OperationContext,
+    OperationWorkflow,
+)
+from tenantshift.orchestrator.operations.conversion import start_conversion
+from tenantshift.orchestrator.operations.early_refill import describe_campaign
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.server_states import (
     change_server,
@@ -37,7 +38,6 @@ from tenantshift.orchestrator.operations.server_states import (
     is_converting,
 )
 from tenantshift.orchestrator.operations.states import conclude_state
-from tenantshift.orchestrator.windows import describe_window_wait
 from tenantshift.planner.balance import REFILL_POLICY, REPEATED_REFILL_POLICY, is_balanced
 from tenantshift.planner.campaign import Stage, choose_max_uncovered, list_servers, select_drains
 from tenantshift.planner.dispatch import Priority

@@ -4,15 +4,15 @@ import asyncio
 from collections.abc import Collection, Sequence
 
 from tenantshift.catalog.tables import RecordT
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.engine import Workflow
-from tenantshift.orchestrator.leases import MOVE_SHARD
-from tenantshift.orchestrator.operations.blockers import Blockers
-from tenantshift.orchestrator.operations.move_history import MoveHistory
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.engine import Workflow
+from tenantshift.orchestrator.core.leases import MOVE_SHARD
+from tenantshift.orchestrator.core.operation_records import (
     OPERATIONS,
     OperationRecord,
 )
+from tenantshift.orchestrator.operations.blockers import Blockers
+from tenantshift.orchestrator.operations.move_history import MoveHistory
 from tenantshift.orchestrator.operations.reported_fleet import ReportedFleet
 from tenantshift.orchestrator.operations.rounds import RoundRunner
 from tenantshift.orchestrator.operations.scheduler import (

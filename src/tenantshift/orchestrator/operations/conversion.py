@@ -10,16 +10,16 @@ from tenantshift.catalog.records import CapacityRecord, ServerRecord
 from tenantshift.catalog.server_lifecycle import merge_labels
 from tenantshift.catalog.servers import set_server_state, start_next_incarnation, write_server
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
-from tenantshift.orchestrator.erasure import is_erased_by
-from tenantshift.orchestrator.operations.context import SchedulingWorkflow
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.command_sender import LONG_POLL_SECONDS
+from tenantshift.orchestrator.core.operation_records import (
     OPERATIONS,
     OperationRecord,
     set_operation_state,
     set_stages,
 )
+from tenantshift.orchestrator.operations.context import SchedulingWorkflow
 from tenantshift.orchestrator.operations.server_states import change_server, is_converting
+from tenantshift.orchestrator.workflows.erasure import is_erased_by
 from tenantshift.planner.campaign import Stage
 from tenantshift.protocol.admin import OperationState
 from tenantshift.protocol.commands import RunConversion, SetSealed

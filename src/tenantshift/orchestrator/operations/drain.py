@@ -6,17 +6,17 @@ from tenantshift.catalog.keys import SERVERS
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import check_confirmed, set_server_state
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.fleet import FleetView
-from tenantshift.orchestrator.operations.context import (
-    OperationWorkflow,
-    SchedulingWorkflow,
-)
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.fleet import FleetView
+from tenantshift.orchestrator.core.operation_records import (
     OPERATIONS,
     OperationRecord,
     find_campaign,
     may_seal_server,
     reserve_seal,
+)
+from tenantshift.orchestrator.operations.context import (
+    OperationWorkflow,
+    SchedulingWorkflow,
 )
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.server_states import (

@@ -7,9 +7,9 @@ refill corrects whatever is left.
 import asyncio
 import contextlib
 
+from tenantshift.orchestrator.core.operation_records import OperationRecord
 from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
 from tenantshift.orchestrator.operations.drain import count_unmoved_tenants
-from tenantshift.orchestrator.operations.records import OperationRecord
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.snapshot import PlanningSnapshot
 from tenantshift.planner.balance import REFILL_POLICY, CampaignServers, plan_balance

@@ -8,13 +8,13 @@ from tenantshift.catalog.placements import build_unknown_tenant_error
 from tenantshift.catalog.records import MoveTotals
 from tenantshift.catalog.servers import check_placements_current
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.command_sender import get_recipient
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.operation_records import (
     OPERATIONS,
     OperationRecord,
 )
+from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
 from tenantshift.orchestrator.operations.scheduler import (
     MoveOptions,
     build_move_request,

@@ -8,7 +8,7 @@ import asyncio
 
 from tenantshift.catalog.admission import AdmissionError, Constraint
 from tenantshift.catalog.records import ServerRecord
-from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.planner.dispatch import ServerSlots
 from tenantshift.planner.failures import FailurePolicy
 from tenantshift.planner.fleet import PlannedMove

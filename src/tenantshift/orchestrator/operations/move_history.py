@@ -6,8 +6,8 @@ from collections import Counter
 from tenantshift.catalog.keys import OPEN_MOVES, SERVERS
 from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.records import MoveRecord, ServerRecord
+from tenantshift.orchestrator.core.operation_records import OPERATIONS, OperationRecord
 from tenantshift.orchestrator.operations.load_estimates import LoadEstimates
-from tenantshift.orchestrator.operations.records import OPERATIONS, OperationRecord
 from tenantshift.planner.failures import FailedMove, FailurePolicy
 from tenantshift.protocol.admin import MoveSpec, OperationState
 from tenantshift.protocol.types import MovePhase

@@ -5,12 +5,12 @@ import math
 from collections.abc import Iterator
 from statistics import median
 
-from tenantshift.orchestrator.operations.context import OperationContext
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.operation_records import (
     OPERATOR_PAUSE_REASON,
     PROGRESS,
     OperationRecord,
 )
+from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.server_states import is_converting
 from tenantshift.planner.campaign import Stage, list_servers
 from tenantshift.protocol.admin import OperationState

@@ -11,15 +11,15 @@ from dataclasses import dataclass, field
 from tenantshift.catalog.admission import choose_strategy
 from tenantshift.catalog.records import MoveRecord
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.operations.archive import sum_move_totals
-from tenantshift.orchestrator.operations.context import OperationContext
-from tenantshift.orchestrator.operations.drain import count_unmoved_tenants
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.operation_records import (
     OPERATIONS,
     PROGRESS,
     OperationRecord,
     Progress,
 )
+from tenantshift.orchestrator.operations.archive import sum_move_totals
+from tenantshift.orchestrator.operations.context import OperationContext
+from tenantshift.orchestrator.operations.drain import count_unmoved_tenants
 from tenantshift.orchestrator.operations.scheduler import (
     MoveOptions,
     OperationQueue,

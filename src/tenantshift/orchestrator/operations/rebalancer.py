@@ -7,18 +7,18 @@ from functools import partial
 from tenantshift.catalog.keys import CREATIONS
 from tenantshift.catalog.records import CreationRecord
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.engine import log_failure
-from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.engine import log_failure
+from tenantshift.orchestrator.core.operation_records import (
     ALLOWANCE,
     OPERATIONS,
     AllowanceRecord,
     OperationRecord,
 )
+from tenantshift.orchestrator.core.windows import describe_window_wait
+from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.snapshot import PlanningSnapshot
 from tenantshift.orchestrator.operations.states import conclude_state
-from tenantshift.orchestrator.windows import describe_window_wait
 from tenantshift.planner.continuous import (
     has_file_pressure,
     list_imbalanced_servers,

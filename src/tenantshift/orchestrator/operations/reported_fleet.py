@@ -8,7 +8,7 @@ from tenantshift.catalog.admission import CreationRequest
 from tenantshift.catalog.keys import CAPACITIES, REGION, SERVERS
 from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.records import ServerRecord
-from tenantshift.orchestrator.fleet import FleetView
+from tenantshift.orchestrator.core.fleet import FleetView
 from tenantshift.planner.failures import FailurePolicy
 from tenantshift.planner.fleet import FleetArrays, Server
 from tenantshift.planner.placement import place_new_tenants

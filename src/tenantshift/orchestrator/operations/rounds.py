@@ -6,8 +6,8 @@ from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, replace
 
 from tenantshift.catalog.keys import PLACEMENTS
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.operation_records import (
     OPERATIONS,
 )
 from tenantshift.orchestrator.operations.scheduler import (

@@ -25,19 +25,19 @@ from tenantshift.catalog.keys import CAPACITIES, REGION, SERVERS
 from tenantshift.catalog.tables import AnyKey, Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.wakeup import Wakeup
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.moves import start_move
-from tenantshift.orchestrator.operations.move_gates import MoveGates
-from tenantshift.orchestrator.operations.move_history import MoveHistory
-from tenantshift.orchestrator.operations.queued_moves import QueuedMoves
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.operation_records import (
     OPERATIONS,
     OperationRecord,
     OperationStoppedError,
     read_running_operation,
 )
-from tenantshift.orchestrator.poolers import find_pooler_hold
-from tenantshift.orchestrator.windows import describe_window_wait
+from tenantshift.orchestrator.core.windows import describe_window_wait
+from tenantshift.orchestrator.operations.move_gates import MoveGates
+from tenantshift.orchestrator.operations.move_history import MoveHistory
+from tenantshift.orchestrator.operations.queued_moves import QueuedMoves
+from tenantshift.orchestrator.postgres.poolers import find_pooler_hold
+from tenantshift.orchestrator.workflows.moves import start_move
 from tenantshift.planner.dispatch import MoveQueue, Priority, ServerSlots, SlotTable, dispatch_moves
 from tenantshift.planner.fleet import PlannedMove
 from tenantshift.protocol.admin import OperationState

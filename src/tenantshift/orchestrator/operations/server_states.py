@@ -14,7 +14,7 @@ from tenantshift.catalog.keys import SERVERS
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import get_server_keys, read_server, set_server_state
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.operation_records import (
     OPERATIONS,
     OperationRecord,
     count_allowed_drains,

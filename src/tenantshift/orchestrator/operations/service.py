@@ -11,7 +11,16 @@ from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.handoff.administration import RunHook
-from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.consistency.witnesses import advance_witness_versions
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.operation_records import (
+    FINISHED_OPERATION_NAMES,
+    LAST_REBUILD_ID,
+    OPERATION_ALIASES,
+    OPERATIONS,
+    OPERATOR_PAUSE_REASON,
+    OperationRecord,
+)
 from tenantshift.orchestrator.operations import server_states, submission
 from tenantshift.orchestrator.operations.archive import (
     ArchiveWorkflow,
@@ -27,17 +36,8 @@ from tenantshift.orchestrator.operations.manual_move import ManualMoveWorkflow
 from tenantshift.orchestrator.operations.problems import list_operation_problems
 from tenantshift.orchestrator.operations.progress import ProgressPublisher
 from tenantshift.orchestrator.operations.rebalancer import Rebalancer
-from tenantshift.orchestrator.operations.records import (
-    FINISHED_OPERATION_NAMES,
-    LAST_REBUILD_ID,
-    OPERATION_ALIASES,
-    OPERATIONS,
-    OPERATOR_PAUSE_REASON,
-    OperationRecord,
-)
 from tenantshift.orchestrator.operations.states import set_state
 from tenantshift.orchestrator.operations.views import OperationReader
-from tenantshift.orchestrator.witnesses import advance_witness_versions
 from tenantshift.planner.campaign import Stage, list_servers
 from tenantshift.protocol import admin
 from tenantshift.protocol.admin import OperationState

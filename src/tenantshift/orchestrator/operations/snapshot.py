@@ -11,13 +11,13 @@ import numpy as np
 from tenantshift.catalog.keys import TENANT_INDEX
 from tenantshift.catalog.records import TenantEntry
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.core.command_sender import get_recipient
+from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.operations.load_estimates import LoadSample
 from tenantshift.orchestrator.operations.move_history import MoveHistory
 from tenantshift.orchestrator.operations.queued_moves import QueuedMoves
 from tenantshift.orchestrator.operations.reported_fleet import ReportedFleet
-from tenantshift.orchestrator.poolers import find_pooler_hold
+from tenantshift.orchestrator.postgres.poolers import find_pooler_hold
 from tenantshift.planner.fleet import (
     Constraints,
     FleetArrays,

@@ -4,7 +4,7 @@ from functools import partial
 
 from tenantshift.catalog.client import Catalog
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.operation_records import (
     OPERATIONS,
     OperationRecord,
     set_operation_state,

@@ -1,15 +1,15 @@
 """Validates a requested operation, and previews it."""
 
 from tenantshift.catalog.server_lifecycle import merge_labels
+from tenantshift.orchestrator.core.operation_records import allows_downgrade, find_campaign
+from tenantshift.orchestrator.core.windows import describe_window_wait
 from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.manual_move import check_move_fits, plan_manual_move
 from tenantshift.orchestrator.operations.progress import build_queued_move_view
-from tenantshift.orchestrator.operations.records import allows_downgrade, find_campaign
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.server_states import (
     check_can_claim,
 )
-from tenantshift.orchestrator.windows import describe_window_wait
 from tenantshift.planner.balance import MEASURED_REBALANCE_POLICY, REFILL_POLICY
 from tenantshift.planner.campaign import choose_max_draining, order_servers
 from tenantshift.planner.dispatch import Priority

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Mapping
 
 from tenantshift.catalog.keys import SERVERS
-from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.operations.reported_fleet import ReportedFleet
 from tenantshift.orchestrator.operations.scheduler import POLL_INTERVAL_SECONDS
 from tenantshift.protocol.types import ServerLimits

@@ -8,9 +8,7 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.records import MoveTotals
 from tenantshift.catalog.store import MAX_READ_KEYS, get_prefix_end
-from tenantshift.orchestrator.operations.archive import read_finished_operation, sum_move_totals
-from tenantshift.orchestrator.operations.context import OperationContext
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.operation_records import (
     FINISHED_OPERATIONS,
     OPERATION_ALIASES,
     OPERATIONS,
@@ -19,6 +17,8 @@ from tenantshift.orchestrator.operations.records import (
     OperationRecord,
     Progress,
 )
+from tenantshift.orchestrator.operations.archive import read_finished_operation, sum_move_totals
+from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.scheduler import wait_for_event
 from tenantshift.protocol import admin
 from tenantshift.protocol.admin import OperationState

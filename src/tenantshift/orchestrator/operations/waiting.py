@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.operations.blockers import Blockers
-from tenantshift.orchestrator.operations.move_history import MoveHistory
-from tenantshift.orchestrator.operations.records import (
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.operation_records import (
     OperationRecord,
 )
+from tenantshift.orchestrator.operations.blockers import Blockers
+from tenantshift.orchestrator.operations.move_history import MoveHistory
 from tenantshift.orchestrator.operations.scheduler import (
     POLL_INTERVAL_SECONDS,
 )

@@ -5,7 +5,7 @@ from functools import partial
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.rollbacks import accept_rollback
 from tenantshift.catalog.servers import get_server_keys
-from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.core.context import OrchestratorCore
 
 OLD_MEMBER_FINDING = "so another member must lead"
 

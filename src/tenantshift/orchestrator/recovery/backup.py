@@ -23,9 +23,9 @@ from tenantshift.catalog.server_states import change_server_state
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.recovery.detection import begin_recovery, restore_server_record
-from tenantshift.orchestrator.windows import REGION_WINDOWS, RegionWindows, list_region_windows
+from tenantshift.orchestrator.consistency.detection import begin_recovery, restore_server_record
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.windows import REGION_WINDOWS, RegionWindows, list_region_windows
 from tenantshift.protocol.admin import MAX_BATCH_SIZE, ServerSpec
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.recovery import BackupPage, ServerBackup, TenantBackup

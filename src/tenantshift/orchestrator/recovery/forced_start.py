@@ -2,8 +2,8 @@
 
 import asyncio
 
-from tenantshift.orchestrator.admin.attempts import check_request_is_current
-from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.consistency.attempts import check_request_is_current
+from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import ForceStart
 

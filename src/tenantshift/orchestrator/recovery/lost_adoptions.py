@@ -9,9 +9,13 @@ from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.records import Placement, ServerRecord
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import derive_tenant_name, fetch_unmanaged_databases
-from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, CommandHeader, get_recipient
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.recovery.live_copy import build_fence_spec
+from tenantshift.orchestrator.consistency.live_copy import build_fence_spec
+from tenantshift.orchestrator.core.command_sender import (
+    LONG_POLL_SECONDS,
+    CommandHeader,
+    get_recipient,
+)
+from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.commands import CreateTenants, FenceDatabase, ServerInventory
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError

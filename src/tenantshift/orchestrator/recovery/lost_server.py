@@ -9,8 +9,8 @@ from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import get_server_keys
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.core.command_sender import get_recipient
+from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.commands import GetCatalogVersion, GetInventory
 from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
 from tenantshift.protocol.recovery import AffectedTenant, LossDeclaration, LossReport

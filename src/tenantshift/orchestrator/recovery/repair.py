@@ -14,13 +14,13 @@ from tenantshift.catalog.records import Placement, ServerRecord
 from tenantshift.catalog.servers import get_server_keys, read_server, write_server
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import map_concurrently
-from tenantshift.orchestrator.admin.audit import get_open_workflows
-from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.engine import Workflow
-from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status, fetch_placement
+from tenantshift.orchestrator.consistency.audit import get_open_workflows
+from tenantshift.orchestrator.consistency.live_copy import fetch_copy_status, fetch_placement
+from tenantshift.orchestrator.consistency.tenant_repair import get_current_header, repair_copy
+from tenantshift.orchestrator.core.command_sender import get_recipient
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.engine import Workflow
 from tenantshift.orchestrator.recovery.lost_adoptions import find_lost_adoptions, repeat_adoption
-from tenantshift.orchestrator.recovery.tenant_repair import get_current_header, repair_copy
 from tenantshift.protocol.commands import (
     CopyEntry,
     GetInventory,

@@ -5,20 +5,20 @@ import asyncio
 from tenantshift.catalog.records import Placement
 from tenantshift.catalog.servers import check_not_recovering
 from tenantshift.handoff.records import REVIVABLE_ROLES
-from tenantshift.orchestrator.admin.attempts import check_request_is_current
-from tenantshift.orchestrator.admin.audit import get_open_workflows
-from tenantshift.orchestrator.command_sender import CommandHeader
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.recovery.live_copy import (
+from tenantshift.orchestrator.consistency.attempts import check_request_is_current
+from tenantshift.orchestrator.consistency.audit import get_open_workflows
+from tenantshift.orchestrator.consistency.live_copy import (
     confirm_live_copy,
     fetch_copy_status,
     fetch_placement,
 )
-from tenantshift.orchestrator.recovery.tenant_repair import (
+from tenantshift.orchestrator.consistency.tenant_repair import (
     build_deletion,
     get_current_header,
     revive_copy,
 )
+from tenantshift.orchestrator.core.command_sender import CommandHeader
+from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.errors import NotFoundError, RefusedError
 from tenantshift.protocol.types import CopyId, CopyRole
 

@@ -15,14 +15,14 @@ from tenantshift.catalog.servers import build_unknown_server_error, get_server_k
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.records import ACTIVATED_ROLES
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.moves import advance_move, cancel_move
-from tenantshift.orchestrator.recovery.detection import is_catalog_replaced
-from tenantshift.orchestrator.recovery.live_copy import (
+from tenantshift.orchestrator.consistency.detection import is_catalog_replaced
+from tenantshift.orchestrator.consistency.live_copy import (
     build_fence_spec,
     fetch_copy_status,
     revoke_import,
 )
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.workflows.moves import advance_move, cancel_move
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import StaleIncarnationError, TenantshiftError
 from tenantshift.protocol.membership import CheckLedger, LedgerVerdict

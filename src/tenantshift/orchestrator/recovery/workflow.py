@@ -1,4 +1,4 @@
-"""The workflow that rebuilds the catalog. See journal/catalog-recovery.md."""
+"""The workflow that rebuilds the catalog. See journal/design/catalog-recovery.md."""
 
 import asyncio
 from collections.abc import Callable, Mapping, Sequence
@@ -28,11 +28,11 @@ from tenantshift.catalog.tables import AnyKey, Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import gather_all, map_concurrently
-from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, get_recipient
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.engine import Workflow
+from tenantshift.orchestrator.core.command_sender import LONG_POLL_SECONDS, get_recipient
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.engine import Workflow
+from tenantshift.orchestrator.core.windows import REGION_WINDOWS
 from tenantshift.orchestrator.recovery.reconstruction import ABORT_REASON, Reconstruction
-from tenantshift.orchestrator.windows import REGION_WINDOWS
 from tenantshift.protocol.commands import (
     AbortExport,
     AdoptCatalog,

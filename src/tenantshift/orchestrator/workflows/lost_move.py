@@ -3,9 +3,9 @@
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.moves import MoveTransitions, is_latest_move
 from tenantshift.catalog.records import MoveRecord, Placement
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.moves import advance_move
+from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.workflows.move_steps import MoveSteps
+from tenantshift.orchestrator.workflows.moves import advance_move
 from tenantshift.protocol.commands import ReviveCopy
 from tenantshift.protocol.errors import StaleEpochError
 from tenantshift.protocol.types import CopyId, CopyRole, MovePhase

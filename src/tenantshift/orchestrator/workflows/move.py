@@ -6,13 +6,13 @@ from tenantshift.catalog.keys import OPEN_MOVES
 from tenantshift.catalog.moves import MoveTransitions
 from tenantshift.catalog.records import MoveRecord
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.engine import Workflow
-from tenantshift.orchestrator.leases import MOVE_SHARD
-from tenantshift.orchestrator.moves import advance_move, cancel_move
-from tenantshift.orchestrator.recovery.live_copy import fetch_placement
+from tenantshift.orchestrator.consistency.live_copy import fetch_placement
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.engine import Workflow
+from tenantshift.orchestrator.core.leases import MOVE_SHARD
 from tenantshift.orchestrator.workflows.lost_move import resolve_lost_move
 from tenantshift.orchestrator.workflows.move_steps import MoveSteps
+from tenantshift.orchestrator.workflows.moves import advance_move, cancel_move
 from tenantshift.orchestrator.workflows.retired_copy import (
     begin_source_revival,
     finish_source_revival,

@@ -7,15 +7,15 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.moves import MoveTransitions
 from tenantshift.catalog.records import MoveRecord
-from tenantshift.orchestrator.command_sender import (
+from tenantshift.orchestrator.consistency.live_copy import fetch_placement, revoke_import
+from tenantshift.orchestrator.consistency.tenant_repair import repair_active_copy
+from tenantshift.orchestrator.core.command_sender import (
     LONG_POLL_SECONDS,
     REPLY_TIMEOUT_SECONDS,
     CommandHeader,
 )
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.moves import advance_move
-from tenantshift.orchestrator.recovery.live_copy import fetch_placement, revoke_import
-from tenantshift.orchestrator.recovery.tenant_repair import repair_active_copy
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.workflows.moves import advance_move
 from tenantshift.protocol.commands import (
     AbortExport,
     ActivateImport,

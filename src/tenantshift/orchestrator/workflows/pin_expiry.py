@@ -5,8 +5,8 @@ from functools import partial
 
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.pins import PIN_EXPIRIES, PinExpiry, expire_pin, get_pin_keys
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.engine import Workflow
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.engine import Workflow
 
 MAX_SLEEP_SECONDS = 60.0  # The wall clock can step.
 

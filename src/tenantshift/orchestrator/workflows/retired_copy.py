@@ -3,17 +3,17 @@
 from tenantshift.catalog.keys import OPEN_MOVES, PLACEMENTS
 from tenantshift.catalog.moves import MoveTransitions, is_latest_move
 from tenantshift.catalog.records import MoveRecord
-from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.erasure import find_erasure_revision
-from tenantshift.orchestrator.moves import advance_move
-from tenantshift.orchestrator.recovery.live_copy import (
+from tenantshift.orchestrator.consistency.live_copy import (
     confirm_live_copy,
     fetch_copy_status,
     fetch_placement,
 )
+from tenantshift.orchestrator.core.command_sender import LONG_POLL_SECONDS
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.workflows.erasure import find_erasure_revision
 from tenantshift.orchestrator.workflows.lost_move import revive_surviving_copy
 from tenantshift.orchestrator.workflows.move_steps import MoveSteps
+from tenantshift.orchestrator.workflows.moves import advance_move
 from tenantshift.protocol.commands import CopyStatus, DiscardImport, DropRetiredCopy, KeepCopy
 from tenantshift.protocol.errors import TenantshiftError, UnavailableError
 from tenantshift.protocol.types import CopyRole

@@ -18,8 +18,8 @@ from tenantshift.catalog.records import MoveRecord
 from tenantshift.catalog.servers import get_server_keys, read_server
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.batching import split_batches
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.operations.records import OPERATIONS, record_lost_tenants
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.operation_records import OPERATIONS, record_lost_tenants
 from tenantshift.orchestrator.workflows.retired_copy import confirm_successor
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import MovePhase

@@ -6,13 +6,13 @@ from functools import partial
 from tenantshift.catalog import tenants
 from tenantshift.catalog.keys import CREATIONS, DELETIONS
 from tenantshift.catalog.records import CreationRecord, DeletionRecord
-from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, Recipient
-from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.engine import Workflow
-from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status
-from tenantshift.orchestrator.recovery.tenant_repair import build_deletion
-from tenantshift.orchestrator.role_lookup import offer_roles
-from tenantshift.orchestrator.witnesses import store_deletion_evidence
+from tenantshift.orchestrator.consistency.live_copy import fetch_copy_status
+from tenantshift.orchestrator.consistency.tenant_repair import build_deletion
+from tenantshift.orchestrator.consistency.witnesses import store_deletion_evidence
+from tenantshift.orchestrator.core.command_sender import LONG_POLL_SECONDS, Recipient
+from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.engine import Workflow
+from tenantshift.orchestrator.postgres.role_lookup import offer_roles
 from tenantshift.protocol.commands import CreateTenants
 from tenantshift.protocol.errors import RefusedError, StaleEpochError
 from tenantshift.protocol.failpoints import reach_failpoint

@@ -1,4 +1,6 @@
-"""Takes PgBouncer's cancel requests out of its `send` calls. See journal/cancelled-commits.md.
+"""Takes PgBouncer's cancel requests out of its `send` calls.
+
+See journal/design/cancelled-commits.md.
 
 PgBouncer forwards a request as one unencrypted `send` of 16 bytes, on a new connection. A seccomp
 filter stops only `connect` calls and sends of that length, so other messages reach no other

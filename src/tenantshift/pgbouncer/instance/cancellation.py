@@ -3,7 +3,7 @@
 PostgreSQL answers a cancelled wait for the synchronous standbys with success, and shows the commit
 to other sessions. So a request is delivered only after an agent has committed on the same primary.
 Its connection is held until an agent has seen the statement end, and has committed again. Without
-those confirmations the connection is closed. See journal/cancelled-commits.md.
+those confirmations the connection is closed. See journal/design/cancelled-commits.md.
 """
 
 import asyncio

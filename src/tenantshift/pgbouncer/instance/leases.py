@@ -1,4 +1,4 @@
-"""Renews a lease for each primary that has standbys. See journal/postgres-reads.md.
+"""Renews a lease for each primary that has standbys. See journal/design/postgres-reads.md.
 
 A lease starts before a synchronous commit on the primary. A superseded primary cannot commit, and
 agents serve its successor only `PRIMARY_LEASE_SECONDS` after that one has committed.

@@ -1,1 +1,1 @@
-"""What lets a tenant's clients keep working after a move. See journal/postgres-access.md."""
+"""What lets a tenant's clients keep working after a move. See journal/design/postgres-access.md."""

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.access import departures
-from tenantshift.postgres.access.role_uses import find_using_databases
-from tenantshift.postgres.databases import DatabaseNames
-from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.schema import roles as role_sql
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.schema.role_uses import find_using_databases
+from tenantshift.postgres.sql.quoting import quote_identifier
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.password_hashes import derive_verifier, is_hash_of_password
 from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, DatabaseRole, RoleKind

@@ -7,11 +7,11 @@ from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.access.indirect_roles import read_all_roles
 from tenantshift.postgres.access.logins import record_logins, store_logins
 from tenantshift.postgres.access.role_history import build_digest_statement, has_history
-from tenantshift.postgres.databases import DatabaseNames
-from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.roles import list_disabled_roles, read_database_roles, read_roles
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SessionLostError
+from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SessionLostError
+from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.protocol import postgres
 from tenantshift.protocol.errors import NotFoundError, RefusedError, StaleEpochError
 from tenantshift.protocol.poolers import GetRoleVersion

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 import re
 
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlError
 
 CHUNK_BYTES = 1 << 20
 """The smallest segment size, so a chunk never spans two files."""

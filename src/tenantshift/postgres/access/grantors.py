@@ -7,16 +7,16 @@ from collections.abc import Collection
 
 import structlog
 
-from tenantshift.postgres.access.role_uses import find_using_databases, list_inactive_databases
-from tenantshift.postgres.quoting import quote_identifier
+from tenantshift.postgres.schema.role_uses import find_using_databases, list_inactive_databases
 from tenantshift.postgres.schema.roles import (
     SET_LOCK_TIMEOUT,
     build_revocation,
     format_grantor_clause,
     read_roles_by_name,
 )
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.sql.quoting import quote_identifier
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlError
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.postgres import DatabaseRole, RoleKind
 

@@ -5,8 +5,8 @@ from datetime import datetime
 from functools import partial
 
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.postgres.poolers import PoolerClient
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.pooler_client import PoolerClient
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.poolers import LoginMethod
 from tenantshift.protocol.postgres import OWNER_ROLE, DatabaseRole, PoolerInstance

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from tenantshift.postgres.access.private_groups import find_private_groups
 from tenantshift.postgres.access.role_history import read_history
 from tenantshift.postgres.access.suspended_logins import list_suspended_logins
-from tenantshift.postgres.catalog_text import has_invalid_bytes
 from tenantshift.postgres.schema.privileges import parse_setting
 from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.roles import (
@@ -22,8 +21,9 @@ from tenantshift.postgres.schema.stored_code import (
     IGNORED_OBJECTS_QUERY,
     build_callers_query,
 )
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.catalog_text import has_invalid_bytes
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.protocol.postgres import OWNER_ROLE, RoleKind
 
 _OBJECT_KINDS = (

@@ -1,7 +1,7 @@
 """Remembers which roles connect to each database, because access through PUBLIC leaves no trace."""
 
 from tenantshift.postgres.schema.roles import INTERNAL_ROLE_PREFIX
-from tenantshift.postgres.server import APPLICATION_NAME, PostgresServer
+from tenantshift.postgres.sql.server import APPLICATION_NAME, PostgresServer
 
 _RECORD_STATEMENT = f"""
 INSERT INTO tenantshift.logins

@@ -6,7 +6,7 @@ hash, the one with fewer changes since then has missed a rotation.
 
 from collections.abc import Mapping
 
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.sql.server import PostgresServer
 
 PASSWORD_DIGEST = "encode(sha256(textsend(coalesce(rolpassword, ''))), 'hex')"
 PASSWORD_CHANGES_TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.password_changes (

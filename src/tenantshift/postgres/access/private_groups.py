@@ -7,9 +7,9 @@ import shlex
 
 from tenantshift.postgres.access.departures import read_departed_tenants
 from tenantshift.postgres.access.logins import read_logins
-from tenantshift.postgres.access.role_uses import find_using_databases
+from tenantshift.postgres.schema.role_uses import find_using_databases
 from tenantshift.postgres.schema.roles import INTERNAL_ROLE_PREFIX, DatabaseRoles, PrivateGroups
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import DatabaseRole
 

@@ -17,14 +17,14 @@ from tenantshift.postgres.access.grantors import restore_grantors
 from tenantshift.postgres.access.indirect_roles import list_unattached_logins
 from tenantshift.postgres.access.logins import delete_orphaned_logins, record_logins, store_logins
 from tenantshift.postgres.access.private_groups import refuse_merged_groups
-from tenantshift.postgres.access.role_uses import find_using_databases
-from tenantshift.postgres.databases import DatabaseNames
-from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.schema import roles as role_sql
 from tenantshift.postgres.schema.groups import refuse_additional_members
+from tenantshift.postgres.schema.role_uses import find_using_databases
 from tenantshift.postgres.schema.roles import DatabaseRoles
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.sql.quoting import quote_identifier
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlError
+from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError, UnavailableError
 from tenantshift.protocol.postgres import (
     OWNER_ROLE,

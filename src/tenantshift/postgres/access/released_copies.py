@@ -1,10 +1,10 @@
 """Keeps stale routes out of a released database, which has the same name and OID as before."""
 
 from tenantshift.postgres.access.router_sessions import terminate_router_sessions
-from tenantshift.postgres.fence import Fence
-from tenantshift.postgres.poolers import PoolerClient
-from tenantshift.postgres.quoting import quote_identifier
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.fencing.write_fence import Fence
+from tenantshift.postgres.sql.quoting import quote_identifier
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.pooler_client import PoolerClient
 from tenantshift.protocol.poolers import format_release_setting
 from tenantshift.protocol.types import CopyId
 

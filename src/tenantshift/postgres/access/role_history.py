@@ -11,11 +11,11 @@ from collections.abc import Iterable
 
 from tenantshift.postgres.access import password_changes
 from tenantshift.postgres.access.password_changes import PASSWORD_DIGEST
-from tenantshift.postgres.catalog_text import has_invalid_bytes
-from tenantshift.postgres.databases import TEMPLATE_PREFIX
-from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.roles import DatabaseRoles, RoleHistory
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.sql.catalog_text import has_invalid_bytes
+from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.names import TEMPLATE_PREFIX
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import OWNER_ROLE, RoleKind
 

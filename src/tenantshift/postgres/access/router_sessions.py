@@ -1,6 +1,6 @@
 """Ends the sessions of routers, which check a copy's epoch only when they connect."""
 
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.protocol.postgres import ROUTER_LOCK_KEY
 
 _ROUTER_SESSIONS_QUERY = f"""

@@ -5,11 +5,11 @@ The names enter no tenant's history, which would outlast the suspension.
 """
 
 from tenantshift.postgres.access.role_history import CAN_LOG_IN, EXCLUDED_NAMES, IS_DISABLED
-from tenantshift.postgres.access.role_uses import find_using_databases, list_inactive_databases
-from tenantshift.postgres.catalog_text import has_invalid_bytes
-from tenantshift.postgres.databases import BUILT_IN_DATABASES
+from tenantshift.postgres.schema.role_uses import find_using_databases, list_inactive_databases
 from tenantshift.postgres.schema.roles import INTERNAL_ROLE_PREFIX
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.sql.catalog_text import has_invalid_bytes
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.names import BUILT_IN_DATABASES
 
 # A role without LOGIN, a password or an observed session is a group.
 _CANDIDATES_QUERY = f"""

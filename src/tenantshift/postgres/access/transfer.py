@@ -15,8 +15,6 @@ from tenantshift.postgres.access.logins import read_logins, record_logins, store
 from tenantshift.postgres.access.private_groups import find_private_groups
 from tenantshift.postgres.access.registry import RoleRegistry
 from tenantshift.postgres.access.suspended_logins import list_suspended_logins
-from tenantshift.postgres.databases import DatabaseNames
-from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.roles import (
     DatabaseRoles,
     PrivateGroups,
@@ -26,7 +24,9 @@ from tenantshift.postgres.schema.roles import (
     refuse_conflict,
     refuse_other_public_grants,
 )
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.errors import RefusedError, StaleEpochError, UnavailableError
 from tenantshift.protocol.network import Network

@@ -6,7 +6,7 @@ supervisor opens a standby once it has caught up.
 
 from pathlib import Path
 
-from tenantshift.postgres.closed_databases import ALL_DATABASES, TERMINATE_CLIENTS
+from tenantshift.postgres.fencing.closed_databases import ALL_DATABASES, TERMINATE_CLIENTS
 from tenantshift.postgres.instance.wal_reader import WalReader
 from tenantshift.runtime.child_process import write_service_file
 

@@ -22,8 +22,8 @@ from tenantshift.postgres.instance.tablespaces import (
     list_stamp_files,
 )
 from tenantshift.postgres.instance.wal_damage import find_torn_wal_end, find_wal_damage
-from tenantshift.postgres.instance.wal_positions import parse_upstream
 from tenantshift.postgres.instance.wal_reader import WalReader
+from tenantshift.postgres.sql.wal_positions import parse_upstream
 
 REWIND_PROBE_COUNT = 20
 REWIND_PROBE_INTERVAL_SECONDS = 0.25

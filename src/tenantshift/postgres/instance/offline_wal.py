@@ -15,7 +15,7 @@ from tenantshift.postgres.instance.control_file import read_control_fields, run_
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.settings import WalState
 from tenantshift.postgres.instance.wal_damage import find_valid_wal_end
-from tenantshift.postgres.instance.wal_positions import parse_lsn, parse_upstream
+from tenantshift.postgres.sql.wal_positions import parse_lsn, parse_upstream
 
 MIN_UNCHANGED_SECONDS = 3.0
 

@@ -5,7 +5,7 @@ from pathlib import Path
 from tenantshift.postgres.instance.admission import ADMISSION_FILE_NAME
 from tenantshift.postgres.instance.promotion import count_synchronous_standbys
 from tenantshift.postgres.instance.settings import InstanceSettings
-from tenantshift.postgres.settings_check import (
+from tenantshift.postgres.sql.settings_check import (
     ADMISSION_FILE_SETTING,
     COMPARED_TIMELINE_SETTING,
     FENCED_TIMELINE_SETTING,
@@ -23,7 +23,8 @@ _PARAMETERS = {
     "max_locks_per_transaction": "256",
     "max_slot_wal_keep_size": "16GB",
     "max_wal_size": "4GB",
-    # Otherwise all commits stall for 20 ms at each new segment. See journal/postgres-copy-speed.md.
+    # Otherwise all commits stall for 20 ms at each new segment. See
+    # journal/design/postgres-copy-speed.md.
     "wal_init_zero": "off",
     "wal_keep_size": "1GB",
     "wal_sender_timeout": "5s",  # A cutover waits for a silent standby this long.

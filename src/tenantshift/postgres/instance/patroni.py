@@ -14,7 +14,7 @@ from typing import Any
 import structlog
 
 from tenantshift.postgres.instance.settings import InstanceSettings, PatroniSettings
-from tenantshift.postgres.settings_check import PATRONI_DYNAMIC_PARAMETERS
+from tenantshift.postgres.sql.settings_check import PATRONI_DYNAMIC_PARAMETERS
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.postgres import SUPERUSER_ROLE
 from tenantshift.runtime.child_process import ServiceDirectory, write_service_file

@@ -6,7 +6,6 @@ evidence is the state of the process, because a probe's timeout also expires on 
 
 import asyncio
 import contextlib
-import enum
 import re
 import signal
 from pathlib import Path
@@ -14,6 +13,7 @@ from pathlib import Path
 import psutil
 import structlog
 
+from tenantshift.postgres.sql.postmaster_faults import PostmasterFault
 from tenantshift.protocol.postgres import SUPERUSER_ROLE
 
 POLL_INTERVAL_SECONDS = 0.5
@@ -25,11 +25,6 @@ _STOPPED_STATUSES = (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
 _CHANGE_STREAM_TITLE = re.compile(rf"walsender {SUPERUSER_ROLE} .*\) START_REPLICATION")
 
 logger = structlog.get_logger()
-
-
-class PostmasterFault(enum.StrEnum):
-    SUSPENDED = "PostgreSQL's postmaster is suspended by a signal or a debugger"
-    SHUTTING_DOWN = "PostgreSQL is shutting down"
 
 
 class PostmasterWatchdog:

@@ -9,9 +9,9 @@ from collections.abc import Collection
 import structlog
 
 from tenantshift.postgres.instance.settings import PeerStatuses, WalState
-from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.session import SqlError, SqlSession
-from tenantshift.postgres.synchronous_standbys import parse_synchronous_standbys
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.session import SqlError, SqlSession
+from tenantshift.postgres.state.synchronous_standbys import parse_synchronous_standbys
 
 SETTING = "synchronous_standby_names"
 _MARKER = "tenantshift_promotion"

@@ -35,8 +35,11 @@ from tenantshift.postgres.instance.settings import (
 )
 from tenantshift.postgres.instance.unlogged_files import RESTORE_COMMAND
 from tenantshift.postgres.instance.wal_reader import WalReader
-from tenantshift.postgres.session import SqlError
-from tenantshift.postgres.settings_check import COMPARED_TIMELINE_SETTING, FENCED_TIMELINE_SETTING
+from tenantshift.postgres.sql.session import SqlError
+from tenantshift.postgres.sql.settings_check import (
+    COMPARED_TIMELINE_SETTING,
+    FENCED_TIMELINE_SETTING,
+)
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 

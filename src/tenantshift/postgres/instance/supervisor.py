@@ -44,7 +44,7 @@ from tenantshift.postgres.instance.tablespace_stamps import (
 )
 from tenantshift.postgres.instance.tablespaces import identify_directory
 from tenantshift.postgres.instance.wal_reader import WalReader
-from tenantshift.postgres.programs import find_server_directory
+from tenantshift.postgres.sql.programs import find_server_directory
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError, UnavailableError
 from tenantshift.protocol.postgres import SUPERUSER_ROLE
 from tenantshift.runtime.child_process import ServiceDirectory, write_service_file

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from tenantshift.postgres.instance.gist_pages import is_gist_segment, reset_page_lsns
 from tenantshift.postgres.instance.settings import WalState
-from tenantshift.postgres.instance.wal_positions import parse_lsn
+from tenantshift.postgres.sql.wal_positions import parse_lsn
 from tenantshift.runtime.child_process import write_service_file
 from tenantshift.runtime.data_directory import sync_directory
 

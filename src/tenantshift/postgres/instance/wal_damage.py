@@ -14,7 +14,7 @@ from pathlib import Path
 
 from tenantshift.postgres.instance.control_file import run_program
 from tenantshift.postgres.instance.data_files import DataFiles
-from tenantshift.postgres.instance.wal_positions import format_lsn, parse_history, parse_lsn
+from tenantshift.postgres.sql.wal_positions import format_lsn, parse_history, parse_lsn
 
 _CRASHED_STATES = {"in production", "shutting down", "in crash recovery"}
 _PAGE_ADDRESS = struct.Struct("=8xQ")  # XLogPageHeaderData.xlp_pageaddr

@@ -10,18 +10,18 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from tenantshift.postgres.hosts import close_after_timeout
 from tenantshift.postgres.instance.quorum_restriction import end_restriction, restrict_quorum
 from tenantshift.postgres.instance.settings import WalState
-from tenantshift.postgres.instance.wal_positions import (
+from tenantshift.postgres.sql.hosts import close_after_timeout
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
+from tenantshift.postgres.sql.wal_positions import (
     format_lsn,
     parse_history,
     parse_lsn,
     parse_upstream,
 )
-from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
-from tenantshift.postgres.standbys import LEAVE_FORK_SEGMENT, STREAMING_STANDBY_CONDITION
+from tenantshift.postgres.state.standbys import LEAVE_FORK_SEGMENT, STREAMING_STANDBY_CONDITION
 from tenantshift.protocol.postgres import SUPERUSER_ROLE, format_connection_url
 from tenantshift.runtime.credentials import Credentials
 

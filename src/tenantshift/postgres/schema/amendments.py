@@ -9,11 +9,11 @@ import re
 from collections import defaultdict
 from typing import NamedTuple
 
-from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.foreign_keys import CHILD_RENAMES_QUERY
 from tenantshift.postgres.schema.privileges import build_catalog_lock
 from tenantshift.postgres.schema.script import Address, DumpEntry
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.session import SqlSession
 
 _EXTENSION_CATALOG = 3079
 _EXTENSION_CREATION = re.compile(rb'\nCREATE EXTENSION IF NOT EXISTS (?:"[^"]*"|[^";])*;')

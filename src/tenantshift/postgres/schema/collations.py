@@ -14,8 +14,8 @@ from collections.abc import Mapping
 
 import msgspec
 
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
 
 MAX_CACHED_PROBES = 64
 UNPROBED_LIBC_RANGES = (range(0x10000, 0x1F000), range(0x1FB00, 0x40000))

@@ -5,7 +5,7 @@ from tenantshift.postgres.schema.maintain_privilege import (
     FIRST_MAINTAIN_VERSION,
     OWNER_MAINTAIN_SCRIPT,
 )
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.session import SqlSession
 
 _ANCESTORS = """
 WITH RECURSIVE ancestors(child, ancestor) AS (

@@ -4,7 +4,7 @@ import re
 from collections.abc import Collection, Mapping
 
 from tenantshift.postgres.schema.settings import RESULT_SETTINGS
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.sql.server import PostgresServer
 
 _RESULT_SETTINGS = (
     *RESULT_SETTINGS,

@@ -26,8 +26,8 @@ from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.reference_systems import build_reference_system_scripts
 from tenantshift.postgres.schema.schema_roles import SchemaRole, create_normalizer
 from tenantshift.postgres.schema.script import DumpEntry, has_storage_setting, split_entries
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
 
 _NEWER_PREAMBLE_LINE = b"SET transaction_timeout = 0;\nSET client_encoding"
 

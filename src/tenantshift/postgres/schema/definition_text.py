@@ -5,7 +5,7 @@ subquery an alias. Major versions also differ in qualifiers, quotes and indentat
 the sequence of keywords, names, operators and constants.
 """
 
-from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.sql.quoting import quote_literal
 
 _LITERAL = r"'(?:[^']|'')*'"
 _QUOTED_NAME = r'"(?:[^"]|"")*"'

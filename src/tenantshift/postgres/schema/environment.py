@@ -6,14 +6,14 @@ from collections.abc import Mapping
 
 from msgspec import Struct
 
-from tenantshift.postgres.binary_copy import RowChunk, RowDigest
 from tenantshift.postgres.schema.collations import find_changed_characters, probe_collations
 from tenantshift.postgres.schema.defaults import compare_defaults, read_result_defaults
 from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.tables import SqlTable
 from tenantshift.postgres.schema.unsupported import format_acceptance_fix, read_accepted_differences
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlError, SqlSession
+from tenantshift.postgres.sql.binary_copy import RowChunk, RowDigest
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import DatabaseRole
 

@@ -1,8 +1,8 @@
 """Compares what a database needs from its server with what another server has."""
 
 from tenantshift.postgres.schema.corrections import NULLABLE_INHERITED_COLUMNS
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
 
 _NULLABLE_INHERITANCE = "'support for dropping an inherited NOT NULL'"
 _PARTITION_IDENTITY = "'per-partition identity'"

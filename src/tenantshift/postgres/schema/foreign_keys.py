@@ -3,8 +3,8 @@
 PostgreSQL creates the children for partitions, and applications see their names in errors.
 """
 
-from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.session import SqlSession
 
 _CHILDREN = """
 WITH RECURSIVE children AS (

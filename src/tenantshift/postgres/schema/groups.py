@@ -7,7 +7,7 @@ from tenantshift.postgres.schema.roles import (
     ROLE_USE_CONDITION,
     DatabaseRoles,
 )
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import RoleKind
 

@@ -12,11 +12,11 @@ from collections.abc import AsyncIterator, Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.postgres.confinement import lend_tables, run_tenant_code
+from tenantshift.postgres.schema.confinement import lend_tables, run_tenant_code
 from tenantshift.postgres.schema.settings import build_setting_statement, read_owner_settings
 from tenantshift.postgres.schema.substitute_owner import explain_error
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlError, SqlSession
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
 # Each entry of such an index is a function of one stored row, computed by PostgreSQL's own code.

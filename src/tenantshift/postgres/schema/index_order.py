@@ -5,7 +5,7 @@ by name.
 """
 
 from tenantshift.postgres.schema.script import Address, DumpEntry
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.session import SqlSession
 
 _ORDERS_QUERY = """
 SELECT array_agg(coalesce(c.tableoid, 'pg_class'::regclass::oid) ORDER BY indexrelid),

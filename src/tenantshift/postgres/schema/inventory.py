@@ -11,7 +11,7 @@ from tenantshift.postgres.schema.inventory_query import (
 )
 from tenantshift.postgres.schema.maintain_privilege import FIRST_MAINTAIN_VERSION
 from tenantshift.postgres.schema.schema_roles import SchemaRole
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.session import SqlSession
 
 
 class SchemaInventory(Struct, frozen=True):

@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 from tenantshift.postgres.schema.definition_text import build_normalized_text
 from tenantshift.postgres.schema.foreign_keys import CONSTRAINT_TRIGGERS
+from tenantshift.postgres.schema.session_language import IS_PERMANENT_LANGUAGE
 from tenantshift.postgres.schema.tables import IS_INEXACT_TYPE
 from tenantshift.postgres.schema.type_oids import EXPRESSION_TREES
-from tenantshift.postgres.session_language import IS_PERMANENT_LANGUAGE
 
 FIRST_USER_OID = 16384
 PUBLIC_SCHEMA_OID = 2200

@@ -3,10 +3,10 @@
 import contextlib
 from collections.abc import Iterable
 
-from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.privileges import parse_setting
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlError
 from tenantshift.protocol.errors import RefusedError
 
 _PLUGIN_DIRECTORY = "$libdir/plugins/"

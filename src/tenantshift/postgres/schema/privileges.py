@@ -4,8 +4,8 @@ import re
 
 from msgspec import Struct
 
-from tenantshift.postgres.catalog_text import build_restoring_statements
-from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.sql.catalog_text import build_restoring_statements
+from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 
 CATALOG_LOCK_TIMEOUT_SECONDS = 60
 

@@ -5,9 +5,6 @@ import structlog
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tenantshift.postgres.catalog_text import build_restoring_statements
-from tenantshift.postgres.ownership import OWNER_EXPRESSION, build_ownership_statement
-from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.privileges import (
     Grant,
     build_annotation_statements,
@@ -15,7 +12,10 @@ from tenantshift.postgres.schema.privileges import (
     build_grants_query,
     build_set_clause,
 )
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.sql.catalog_text import build_restoring_statements
+from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.ownership import OWNER_EXPRESSION, build_ownership_statement
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import DatabaseRole
 

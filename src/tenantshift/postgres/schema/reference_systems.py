@@ -4,9 +4,9 @@ The input functions of `geography` and of its type modifier look the SRID up in 
 first round replaces these rows.
 """
 
-from tenantshift.postgres.binary_copy import fetch_fields, read_chunks
 from tenantshift.postgres.schema.script import Address
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.binary_copy import fetch_fields, read_chunks
+from tenantshift.postgres.sql.session import SqlSession
 
 # Only the extension's script can set `extcondition`, which excludes the rows that it inserts.
 _TABLE_QUERY = """

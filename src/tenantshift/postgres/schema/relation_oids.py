@@ -6,8 +6,8 @@ connections that outlive moves. An unknown OID makes them read the catalog again
 
 from collections.abc import Sequence
 
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
 
 MAX_EARLIER_OID_COUNT = 10_000
 """Of the copies before the source's. The oldest are forgotten first."""

@@ -13,7 +13,6 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.postgres.programs import has_restricted_psql
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.inventory import find_different_object
 from tenantshift.postgres.schema.schema_roles import SchemaRole
@@ -23,8 +22,9 @@ from tenantshift.postgres.schema.script import (
     split_script,
     split_statements,
 )
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlError, SqlSession, embed_bytes
+from tenantshift.postgres.sql.programs import has_restricted_psql
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlError, SqlSession, embed_bytes
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
 MAX_SESSION_COUNT = 8

@@ -6,12 +6,12 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tenantshift.postgres.access.role_uses import find_using_databases, list_inactive_databases
-from tenantshift.postgres.catalog_text import build_restoring_statements, has_invalid_bytes
-from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.privileges import build_annotation_statements, build_set_clause
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.schema.role_uses import find_using_databases, list_inactive_databases
+from tenantshift.postgres.sql.catalog_text import build_restoring_statements, has_invalid_bytes
+from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlError
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.postgres import DatabaseRole, RoleConflict, RoleKind
 

@@ -8,16 +8,16 @@ import re
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from tenantshift.postgres.catalog_text import has_invalid_bytes, restore_bytes
-from tenantshift.postgres.ownership import OWNER_EXPRESSION
-from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.setting_readers import (
     SETTING_READERS_QUERY,
     UNREPRODUCIBLE_SETTINGS,
     build_constant_pattern,
 )
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.catalog_text import has_invalid_bytes, restore_bytes
+from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.postgres.state.ownership import OWNER_EXPRESSION
 
 OVERRIDDEN_SETTINGS = (
     *("search_path", "standard_conforming_strings", "quote_all_identifiers", "DateStyle"),

@@ -7,8 +7,8 @@ temporary tables, TRUNCATE, REFRESH MATERIALIZED VIEW, VACUUM, ANALYZE and large
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-from tenantshift.postgres.session import SqlSession
-from tenantshift.postgres.session_language import IS_PERMANENT_LANGUAGE
+from tenantshift.postgres.schema.session_language import IS_PERMANENT_LANGUAGE
+from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.protocol.errors import RefusedError
 
 _WITH_CLAUSE = """

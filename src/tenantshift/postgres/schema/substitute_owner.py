@@ -1,6 +1,6 @@
 """Chooses the role that evaluates the index expressions of a superuser's table."""
 
-from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.sql.session import SqlError
 
 _PERMISSION_SQLSTATE = "42501"
 

@@ -6,8 +6,8 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.session import SqlSession
 
 ALL_ROWS = "true"
 COMPILED_LANGUAGES = "(SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal'))"

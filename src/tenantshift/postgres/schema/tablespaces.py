@@ -4,10 +4,10 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
-from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.schema.privileges import build_catalog_lock, parse_setting
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.quoting import quote_identifier
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.protocol.errors import RefusedError
 
 _SETTINGS = ("default_tablespace", "temp_tablespaces")

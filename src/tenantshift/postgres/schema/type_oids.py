@@ -5,8 +5,8 @@ such as `gtrgm`. If a database has no other type, and nothing uses these, no row
 contains their OIDs. Any other database needs `renumber_types`.
 """
 
-from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.session import SqlSession
 
 EXPRESSION_COLUMNS = {
     "pg_attrdef": "adbin",

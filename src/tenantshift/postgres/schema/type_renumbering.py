@@ -8,8 +8,7 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 
-from tenantshift.postgres.confinement import SUPPRESS_EVENT_TRIGGERS
-from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.schema.confinement import SUPPRESS_EVENT_TRIGGERS
 from tenantshift.postgres.schema.index_builds import IndexBuilder
 from tenantshift.postgres.schema.node_trees import (
     CREATE_TREE_FUNCTION,
@@ -18,7 +17,8 @@ from tenantshift.postgres.schema.node_trees import (
 )
 from tenantshift.postgres.schema.stored_values import ContainerType
 from tenantshift.postgres.schema.tables import build_truncation
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.session import SqlSession
 
 _CHANGES_QUERY = """
 SELECT changes.*

@@ -6,15 +6,15 @@ from typing import NamedTuple
 
 import msgspec
 
-from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.extract_fields import UNPRINTABLE_FIELDS_QUERY
 from tenantshift.postgres.schema.setting_readers import UNREPRODUCIBLE_INDEXES_QUERY
 from tenantshift.postgres.schema.stamp import KNOWN_CATALOGS
 from tenantshift.postgres.schema.stored_code import build_callers_query
 from tenantshift.postgres.schema.type_oids import TYPE_PARTS
 from tenantshift.postgres.schema.unquoted_names import UNQUOTED_NAMES_QUERY
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
 ACCEPTANCE_SETTING = "tenantshift.accepted_differences"

@@ -1,1 +1,1 @@
-"""Copies a database between two agents. See journal/postgres-copy-engine.md."""
+"""Copies a database between two agents. See journal/design/postgres-copy-engine.md."""

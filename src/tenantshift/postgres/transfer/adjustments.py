@@ -8,12 +8,12 @@ or reads the clock. No application can connect to the database while the changes
 import msgspec
 from msgspec import Struct
 
-from tenantshift.postgres.confinement import SUBSTITUTE_ROLE
+from tenantshift.postgres.schema.confinement import SUBSTITUTE_ROLE
 from tenantshift.postgres.schema.empty_acls import build_valid_acl
 from tenantshift.postgres.schema.index_builds import IS_INDEPENDENT_OF_BUILD_TIME
 from tenantshift.postgres.schema.substitute_owner import SUBSTITUTE_OWNER
 from tenantshift.postgres.schema.tables import COMPILED_LANGUAGES
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.session import SqlSession
 
 # Each row has a relation or 0, the row of a catalog, its new values and its original values.
 _STORAGE_CHANGES = """

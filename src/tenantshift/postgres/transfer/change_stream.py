@@ -7,10 +7,10 @@ from collections import deque
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from tenantshift.postgres.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.schema.tables import SqlTable
-from tenantshift.postgres.server import POLL_INTERVAL_SECONDS, PostgresServer
-from tenantshift.postgres.session import SqlError, SqlSession
+from tenantshift.postgres.sql.binary_copy import fetch_fields, format_copy_out
+from tenantshift.postgres.sql.server import POLL_INTERVAL_SECONDS, PostgresServer
+from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer.changes import ChangeSet
 from tenantshift.protocol.errors import RefusedError
 

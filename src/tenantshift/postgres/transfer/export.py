@@ -10,12 +10,13 @@ import structlog
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.driver import ProgressCallback
-from tenantshift.postgres.fence import Fence
-from tenantshift.postgres.poolers import PoolerClient
+from tenantshift.postgres.fencing.write_fence import Fence
+from tenantshift.postgres.lifecycle.usage import MIN_TENANT_RATE
 from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.settings import read_owner_settings
-from tenantshift.postgres.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
-from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
+from tenantshift.postgres.sql.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
+from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
+from tenantshift.postgres.state.pooler_client import PoolerClient
 from tenantshift.postgres.transfer.change_stream import ChangeStream
 from tenantshift.postgres.transfer.lock_watchdog import LockWatchdog
 from tenantshift.postgres.transfer.messages import AwaitImports, BeginCutover
@@ -24,7 +25,6 @@ from tenantshift.postgres.transfer.rounds import RoundCopier
 from tenantshift.postgres.transfer.schema_export import SchemaExport
 from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.postgres.transfer.work_gate import WorkGate
-from tenantshift.postgres.usage import MIN_TENANT_RATE
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import (
     FailureCause,

@@ -2,7 +2,7 @@
 
 A commit waits for a core, for the WAL before it to be flushed, and for the synchronous standbys. So
 a probe's latency follows the tenants' under each of those limits, without knowing which one holds.
-See journal/postgres-rebuild.md.
+See journal/design/postgres-rebuild.md.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 from tenantshift.concurrency.pacing import PacingController, get_remaining_pause_seconds
-from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.transfer.work_gate import WorkGate
 from tenantshift.protocol.errors import TenantshiftError
 

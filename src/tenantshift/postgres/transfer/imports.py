@@ -8,10 +8,9 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from tenantshift.concurrency.tasks import cancel_tasks, gather_all
-from tenantshift.postgres.checkpoints import ImportCheckpointer
-from tenantshift.postgres.databases import DatabaseNames, format_database_name
-from tenantshift.postgres.fence import Fence
-from tenantshift.postgres.partial_imports import PartialImports
+from tenantshift.postgres.fencing.write_fence import Fence
+from tenantshift.postgres.lifecycle.partial_imports import PartialImports
+from tenantshift.postgres.lifecycle.usage import UsageTracker
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.environment import CollationCheck, check_environment
 from tenantshift.postgres.schema.groups import refuse_additional_members
@@ -24,9 +23,11 @@ from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.schema.schema_roles import resolve_roles
 from tenantshift.postgres.schema.tablespaces import provide_tablespace
 from tenantshift.postgres.schema.type_renumbering import renumber_types
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
+from tenantshift.postgres.state.names import DatabaseNames, format_database_name
 from tenantshift.postgres.transfer import messages
+from tenantshift.postgres.transfer.checkpoints import ImportCheckpointer
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.parallel_steps import ParallelSteps
 from tenantshift.postgres.transfer.sender import check_result
@@ -34,7 +35,6 @@ from tenantshift.postgres.transfer.step_pipeline import StepPipeline
 from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.postgres.transfer.vacuum_counters import reset_vacuum_counters
 from tenantshift.postgres.transfer.writer import TargetWriter
-from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import FailureCause, RefusedError, UnavailableError
 from tenantshift.protocol.types import CopyId, Footprint

@@ -13,7 +13,7 @@ import structlog
 from tenantshift.postgres.schema.settings import OwnerSettings, build_setting_statement
 from tenantshift.postgres.schema.tables import ALL_ROWS, COMPILED_LANGUAGES
 from tenantshift.postgres.schema.unsupported import format_acceptance_fix, read_accepted_differences
-from tenantshift.postgres.session import SqlError, SqlSession
+from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.protocol.errors import FailureCause, RefusedError
 

@@ -9,9 +9,9 @@ import asyncio
 import contextlib
 
 from tenantshift.concurrency.tasks import discard_future
-from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.server import APPLICATION_NAME, PostgresServer
-from tenantshift.postgres.session import SqlError, SqlSession
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.server import APPLICATION_NAME, PostgresServer
+from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.protocol.errors import RefusedError
 
 MIN_BLOCKED_SECONDS = 0.025

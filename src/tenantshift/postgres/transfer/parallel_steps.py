@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 
 from tenantshift.concurrency.tasks import cancel_tasks, discard_future, gather_all
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
 
 LOAD_SESSION_COUNT = 3

@@ -2,7 +2,7 @@
 
 A view has the whole row of its table in one column. PostgreSQL resolves that row's fields for each
 query, and lets the application alter them meanwhile. The planner still uses the table's indexes.
-See journal/postgres-catalog-writes.md.
+See journal/bugs/transfer/postgres-catalog-writes.md.
 """
 
 import contextlib
@@ -11,10 +11,10 @@ from typing import NamedTuple
 
 import structlog
 
-from tenantshift.postgres.confinement import SUPPRESS_EVENT_TRIGGERS
-from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
+from tenantshift.postgres.schema.confinement import SUPPRESS_EVENT_TRIGGERS
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
 
 VIEW_BATCH_SIZE = 100
 """Creating or dropping a view takes four of a default server's 6,400 lock table entries."""

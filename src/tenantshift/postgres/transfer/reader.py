@@ -4,19 +4,14 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
-from tenantshift.postgres.binary_copy import (
-    RowChunk,
-    format_copy_out,
-    normalize_arrays,
-    read_chunks,
-)
-from tenantshift.postgres.confinement import (
+from tenantshift.postgres.schema.confinement import (
     SUBSTITUTE_ROLE,
     SUPPRESS_EVENT_TRIGGERS,
     build_confined_query,
     build_read_function,
     create_substitute_role,
 )
+from tenantshift.postgres.schema.session_language import provide_language
 from tenantshift.postgres.schema.settings import build_setting_statement
 from tenantshift.postgres.schema.substitute_owner import (
     INLINING_ROLE,
@@ -26,8 +21,13 @@ from tenantshift.postgres.schema.substitute_owner import (
 )
 from tenantshift.postgres.schema.tables import ALL_ROWS, BASE_TYPES, SqlTable
 from tenantshift.postgres.schema.unsupported import format_acceptance_fix, read_accepted_differences
-from tenantshift.postgres.session import SqlError, SqlSession
-from tenantshift.postgres.session_language import provide_language
+from tenantshift.postgres.sql.binary_copy import (
+    RowChunk,
+    format_copy_out,
+    normalize_arrays,
+    read_chunks,
+)
+from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import row_queries
 from tenantshift.postgres.transfer.read_views import (
     EVENT_TRIGGER_QUERY,

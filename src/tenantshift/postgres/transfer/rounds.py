@@ -11,7 +11,6 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import gather_all, gather_pair
-from tenantshift.postgres.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.schema.settings import OwnerSettings
 from tenantshift.postgres.schema.tables import (
     VERSIONS_HASH_QUERY,
@@ -22,7 +21,8 @@ from tenantshift.postgres.schema.tables import (
     read_tables,
 )
 from tenantshift.postgres.schema.type_oids import build_type_oid_assignment
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.binary_copy import fetch_fields, format_copy_out
+from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT, ChangeStream
 from tenantshift.postgres.transfer.changes import ChangeSet, LocatorKind
 from tenantshift.postgres.transfer.index_check import refuse_irreproducible_indexes

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 
 from tenantshift.postgres.schema.empty_acls import build_valid_acl
 from tenantshift.postgres.schema.tables import ALL_ROWS, Column, KeyColumn, SqlTable
-from tenantshift.postgres.session import embed_bytes
+from tenantshift.postgres.sql.session import embed_bytes
 from tenantshift.postgres.transfer.large_objects import ACL_COLUMN
 
 _OBJECT_CATALOGS = ("pg_class", "pg_proc", "pg_type", "pg_namespace", "pg_constraint", "pg_roles")

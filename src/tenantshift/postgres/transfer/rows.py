@@ -8,9 +8,9 @@ import re
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 
-from tenantshift.postgres.binary_copy import RowChunk, RowDigest, hash_chunks
 from tenantshift.postgres.schema.tables import SqlTable, find_tables_newer_than_snapshot
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.binary_copy import RowChunk, RowDigest, hash_chunks
+from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer import row_queries
 from tenantshift.postgres.transfer.changes import ChangeSet, LocatorKind, NewRows
 from tenantshift.postgres.transfer.messages import (

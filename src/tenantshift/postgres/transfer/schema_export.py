@@ -25,8 +25,8 @@ from tenantshift.postgres.schema.unsupported import (
     refuse_shared_objects,
     refuse_unsupported_objects,
 )
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
 from tenantshift.postgres.transfer.messages import BeginImport, CreateDatabase
 from tenantshift.postgres.transfer.sender import StepSender

@@ -2,8 +2,8 @@
 
 from collections.abc import Mapping
 
-from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer.messages import Evaluate
 from tenantshift.postgres.transfer.reader import RELATION_BATCH_SIZE, QueryGroup, SourceReader
 from tenantshift.postgres.transfer.sender import StepSender

@@ -2,10 +2,10 @@
 
 from collections.abc import Sequence
 
-from tenantshift.postgres.binary_copy import format_copy_out, read_chunks
-from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.tables import BASE_TYPES, SqlTable
-from tenantshift.postgres.session import SqlError, SqlSession, embed_bytes
+from tenantshift.postgres.sql.binary_copy import format_copy_out, read_chunks
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.session import SqlError, SqlSession, embed_bytes
 from tenantshift.postgres.transfer.messages import AnalyzeTables, Execute, LoadStatistics
 from tenantshift.postgres.transfer.sender import StepSender
 

@@ -4,8 +4,8 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager
 from typing import NamedTuple
 
-from tenantshift.postgres.binary_copy import RowChunk, format_copy_out, run_next_copy
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.binary_copy import RowChunk, format_copy_out, run_next_copy
+from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer import messages
 from tenantshift.postgres.transfer.row_queries import build_key_condition
 from tenantshift.postgres.transfer.writer import TargetWriter, build_deletion, build_row_copy

@@ -12,9 +12,9 @@ from typing import NamedTuple
 import structlog
 
 from tenantshift.handoff.ledger import LocalLedger
-from tenantshift.postgres.databases import TEMPLATE_PREFIX
-from tenantshift.postgres.fence import Fence
-from tenantshift.postgres.lifecycle import build_rename_statements
+from tenantshift.postgres.fencing.write_fence import Fence
+from tenantshift.postgres.lifecycle.copies import build_rename_statements
+from tenantshift.postgres.lifecycle.usage import UsageTracker
 from tenantshift.postgres.schema.definition import RestoreEntry, SchemaDefinition
 from tenantshift.postgres.schema.features import read_features
 from tenantshift.postgres.schema.patch import MAX_PATCHED_FRACTION, PatchBase
@@ -31,11 +31,11 @@ from tenantshift.postgres.schema.schema_roles import (
     replace_owners_in_batches,
     replace_roles,
 )
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlError, SqlSession
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlError, SqlSession
+from tenantshift.postgres.state.names import TEMPLATE_PREFIX
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.messages import BeginImport
-from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.errors import (
     BudgetExceededError,
     FailureCause,

@@ -9,6 +9,7 @@ import contextlib
 import hashlib
 import re
 
+from tenantshift.postgres.lifecycle.usage import UsageTracker
 from tenantshift.postgres.schema.definition import (
     SchemaDefinition,
     build_definition,
@@ -22,12 +23,11 @@ from tenantshift.postgres.schema.restore import UNDUMPED_CHANGE_FIX, SchemaMisma
 from tenantshift.postgres.schema.schema_roles import SchemaRole, read_schema_roles
 from tenantshift.postgres.schema.stamp import check_schema_stamp, read_schema_stamp
 from tenantshift.postgres.schema.unsupported import refuse_unsupported_objects
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
 from tenantshift.postgres.transfer.lock_watchdog import LockWatchdog
 from tenantshift.postgres.transfer.templates import TemplateCache
-from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.errors import BudgetExceededError, RefusedError, UnavailableError
 from tenantshift.protocol.postgres import EMPTY_DATABASE, Finding
 from tenantshift.protocol.types import Footprint

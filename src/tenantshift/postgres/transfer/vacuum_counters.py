@@ -1,13 +1,13 @@
 """Keeps autovacuum from visiting an import's tables only because the import wrote to them.
 
 A minute after a move, it would analyze every table and rewrite the catalogs. That is not paced, and
-its transactions count as the tenant's load. See journal/postgres-rebuild.md.
+its transactions count as the tenant's load. See journal/design/postgres-rebuild.md.
 """
 
 from collections.abc import Sequence
 
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.sql.session import SqlSession
 
 # A larger table still needs its visibility map, and one without statistics needs those.
 _RESET_STATEMENT = """

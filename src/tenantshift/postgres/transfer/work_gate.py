@@ -1,7 +1,7 @@
 """Limits the bulk work of a server's moves, and suspends it for their cutovers.
 
 A cutover takes dozens of steps on each agent, and each would wait behind that work.
-See journal/postgres-rebuild.md.
+See journal/design/postgres-rebuild.md.
 """
 
 import asyncio

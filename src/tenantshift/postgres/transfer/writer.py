@@ -10,14 +10,14 @@ import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
-from tenantshift.postgres import binary_copy
-from tenantshift.postgres.confinement import PARTITION_CHECK, ConfinedWriter, lend_tables
-from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.schema.confinement import PARTITION_CHECK, ConfinedWriter, lend_tables
 from tenantshift.postgres.schema.index_builds import IndexBuilder
 from tenantshift.postgres.schema.settings import read_owner_settings
 from tenantshift.postgres.schema.tables import ALL_ROWS, SqlTable, build_truncation
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlError, SqlSession
+from tenantshift.postgres.sql import binary_copy
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import row_queries, unchecked_input
 from tenantshift.postgres.transfer.adjustments import AdjustedRelation, Adjustment, read_adjustments
 from tenantshift.postgres.transfer.import_pacer import ImportPacer

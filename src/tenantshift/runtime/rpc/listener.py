@@ -1,7 +1,7 @@
 """Accepts TCP connections in batches.
 
 uvloop's own server accepts one connection per loop iteration, so a busy process would need minutes
-for the members of a large region. See journal/connections.md.
+for the members of a large region. See journal/design/connections.md.
 """
 
 import asyncio

@@ -2,7 +2,7 @@
 
 The event loop's own TLS transport allocates a 256 KiB buffer for each connection, and blocks the
 loop for milliseconds in each handshake. This one has no such buffer, and runs handshakes in
-threads. See journal/connections.md.
+threads. See journal/design/connections.md.
 """
 
 import asyncio

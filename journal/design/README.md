@@ -1,0 +1,74 @@
+# Design decisions
+
+## Moves
+
+- [The cutover protocol](cutover-protocol.md)
+- [Write pause and the data path](write-pause.md)
+- [The commits in a cutover's pause](cutover-commits.md)
+- [Rebuild time: copying and deleting under live traffic](bulk-io.md)
+- [Streaming the first copy](streaming-copy.md)
+- [Pacing by the latency of requests](pacing.md)
+
+## Control plane
+
+- [Admission and catalog transactions](admission.md)
+- [Workflow engine](workflow-engine.md)
+- [Catalog recovery](catalog-recovery.md)
+- [A server that returns with old state](old-disks.md)
+- [Reaching etcd: JSON gateway or gRPC](etcd-client.md)
+- [Restarting etcd members safely](etcd-membership.md)
+- [Bottlenecks on the way to the whole fleet](fleet-scale.md)
+- [Connections in a large region](connections.md)
+- [Overload](overload.md)
+- [Campaigns on many machines](fleet-runs.md)
+
+## Planning
+
+- [Operations: stored intent, one scheduler, plans in memory](operations.md)
+- [Failed moves, real resources and problems](failed-moves.md)
+- [The balance planner](planner.md)
+- [Campaigns: one drain is the previous server's refill](campaigns.md)
+
+## Stand-in server
+
+- [Storage format of the stand-in server](storage-format.md)
+- [The write-ahead log](wal.md)
+- [The background scrub](scrub.md)
+- [Failover](failover.md)
+- [Failover without the control plane](autonomy.md)
+- [The slowest requests at peak traffic](peak-traffic.md)
+- [What an idle member costs](idle-cost.md)
+
+## Routing and tools
+
+- [How a router finds the primary](router-failover.md)
+- [The HTTP server of the data API](data-api-http-server.md)
+- [The launcher and the command line](launcher-and-command-line.md)
+
+## PostgreSQL
+
+- [Stopping writes on a PostgreSQL source](postgres-fence.md)
+- [How a PostgreSQL database is copied](postgres-copy-engine.md)
+- [Why the old verification missed wrong rows](postgres-row-verification.md)
+- [Running a tenant's code without superuser rights](postgres-tenant-code.md)
+- [Restoring a PostgreSQL schema exactly](postgres-schema-restore.md)
+- [Templates for schemas that differ](postgres-templates.md)
+- [Names, roles and type OIDs across a move](postgres-access.md)
+- [Differences between two servers' environments](postgres-environment.md)
+- [The speed of the PostgreSQL row copy](postgres-copy-speed.md)
+- [The speed of a PostgreSQL drain](postgres-drain-speed.md)
+- [The write pause and the CPU time of a PostgreSQL move](postgres-move-cost.md)
+- [PostgreSQL moves and the other tenants](postgres-interference.md)
+- [Rebuilding PostgreSQL servers without delaying other tenants](postgres-rebuild.md)
+- [Measuring a PostgreSQL tenant's load](postgres-load.md)
+- [Patroni, and primaries with an old disk](patroni.md)
+- [Reads on a superseded PostgreSQL primary](postgres-reads.md)
+- [A cancelled commit through PgBouncer](cancelled-commits.md)
+- [Assumptions about PostgreSQL, libpq and PgBouncer](postgres-assumptions.md)
+
+## Verification
+
+- [Deterministic simulation](simulation.md)
+- [The history checker and the fault harness](history-checker.md)
+- [A differential test of PostgreSQL moves](postgres-differential.md)
+- [Assumption review](assumption-review.md)

@@ -1,0 +1,4 @@
+# Measurements
+
+- [The rebuild benchmark, and what it showed](rebuild-benchmark.md)
+- [Release 0.1.0](release-0.1.0-measurements.md)

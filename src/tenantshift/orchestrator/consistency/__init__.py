@@ -1,0 +1,1 @@
+"""Compares the catalog's records with the servers' state."""

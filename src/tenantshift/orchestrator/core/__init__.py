@@ -1,0 +1,1 @@
+"""The workflow engine, leases and state that the other packages share."""

@@ -1,0 +1,236 @@
+"""The in-memory view of a region: mirrored records joined with heartbeats."""
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.keys import (
+    CAPACITIES,
+    MOVE_TOTALS,
+    OPEN_MOVES,
+    REGION,
+    REGION_NAME,
+    SERVERS,
+)
+from tenantshift.catalog.mirror import Mirror
+from tenantshift.catalog.records import (
+    CapacityRecord,
+    MoveRecord,
+    MoveTotals,
+    RegionRecord,
+    ServerRecord,
+)
+from tenantshift.catalog.servers import (
+    build_unknown_server_error,
+    check_confirmed,
+    check_not_recovering,
+)
+from tenantshift.orchestrator.core.heartbeats import HeartbeatTable, get_heartbeat_timeout
+from tenantshift.orchestrator.core.server_digests import (
+    compute_server_digest,
+    covers_expected_servers,
+)
+from tenantshift.protocol.drivers import DRIVERS
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.membership import AssignmentReply, PostgresHosts, ServerAssignment
+from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.resources import ServerResources
+from tenantshift.protocol.types import CatalogVersion, MovePhase, ServerEndpoint, ServerState
+
+WITNESS_COUNT = 16
+
+
+class FleetView:
+    """No method does I/O, and the mappings are live. Everything here may be slightly stale."""
+
+    def __init__(self, mirror: Mirror, heartbeats: HeartbeatTable, boot_id: str) -> None:
+        self._mirror = mirror
+        self.boot_id = boot_id
+        self.heartbeats = heartbeats
+        self._regions = mirror.get_records(REGION.table)
+        self.servers = mirror.get_records(SERVERS)
+        self._capacities = mirror.get_records(CAPACITIES)
+        self.open_moves = mirror.get_records(OPEN_MOVES)
+        self.identity = self.region.identity
+        """Fixed for the session, so that a step that slept through a recovery stays fenced."""
+
+    @property
+    def region(self) -> RegionRecord:
+        region = self._regions.get(REGION_NAME)
+        assert region is not None, "each catalog session starts by creating the region record"
+        return region
+
+    @property
+    def _server_count(self) -> int:
+        return max(len(self.servers), self.region.expected_server_count)
+
+    @property
+    def heartbeat_timeout_seconds(self) -> float:
+        replica_count = max((len(server.members) for server in self.servers.values()), default=1)
+        return get_heartbeat_timeout(self._server_count, replica_count)
+
+    def get_server(self, name: str) -> ServerRecord:
+        if name not in self.servers:
+            raise build_unknown_server_error(name)
+        return self.servers[name]
+
+    def get_capacity(self, name: str) -> CapacityRecord:
+        return self._capacities.get(name) or CapacityRecord()
+
+    def has_poolers(self, name: str) -> bool:
+        """Return False also if no server is called `name`."""
+        server = self.servers.get(name)
+        return server is not None and DRIVERS[server.driver].has_poolers
+
+    def list_pooled_servers(self) -> list[ServerRecord]:
+        return [server for server in self.servers.values() if DRIVERS[server.driver].has_poolers]
+
+    def is_lost(self, name: str) -> bool:
+        return name in self.servers and self.servers[name].is_lost
+
+    def is_confirmed(self, server: ServerRecord) -> bool:
+        return server.confirmed_boot_id == self.boot_id and self.region.recovery_reason is None
+
+    def is_available(self, server: ServerRecord) -> bool:
+        """Whether the server can take part in a move now."""
+        return (
+            server.visible_state is not ServerState.QUARANTINED
+            and self.is_confirmed(server)
+            and self.heartbeats.get_primary_heartbeat(server) is not None
+        )
+
+    def list_witnesses(self) -> list[str]:
+        """Return the servers that store evidence of a region-wide change, available ones first."""
+        servers = sorted(self.servers.values(), key=self.is_available, reverse=True)
+        return [server.name for server in servers[:WITNESS_COUNT]]
+
+    def is_healthy(self, server: ServerRecord) -> bool:
+        """Whether the server is available, with all of its members ready and in sync."""
+        ready = self.heartbeats.get_ready_heartbeats(server).keys() & server.configuration.in_sync
+        return self.is_available(server) and ready == set(server.members)
+
+    def accepts_tenants(self, server: ServerRecord) -> bool:
+        is_open = server.state is ServerState.ACTIVE and not server.needs_unseal
+        return is_open and self.is_available(server)
+
+    def get_resources(self, name: str) -> ServerResources:
+        return self.heartbeats.summarize_heartbeats(name).resources
+
+    def find_import_blocker(self, server: ServerRecord) -> Problem | None:
+        """Return a reported problem that keeps the server from being the target of a move."""
+        return next((p for p in self.list_reported_problems(server) if p.blocks_imports), None)
+
+    def find_unavailable_server(self, move: MoveRecord) -> str | None:
+        servers = filter(None, map(self.servers.get, (move.source, move.target)))
+        return next((server.name for server in servers if not self.is_available(server)), None)
+
+    def describe_wait(self, move: MoveRecord) -> str | None:
+        """Return why the open `move` does not advance."""
+        server = self.find_unavailable_server(move)
+        return f"server {server} is unavailable" if server else self.describe_stall(move)
+
+    def describe_stall(self, move: MoveRecord) -> str | None:
+        """Return why the copy of `move` does not advance, if its source has reported that."""
+        source = self.servers.get(move.source)
+        if source is None or move.phase is not MovePhase.COPYING:
+            return None
+        problems = self.list_reported_problems(source)
+        return next((problem.message for problem in problems if problem.subject == move.id), None)
+
+    def list_reported_problems(self, server: ServerRecord) -> list[Problem]:
+        """Return the problems in the members' unexpired heartbeats."""
+        return [
+            replace(problem, server=server.name)
+            for heartbeat in self.heartbeats.get_recent_heartbeats(server.name)
+            for problem in heartbeat.report.problems
+        ]
+
+    def get_load(self, server: ServerRecord) -> float:
+        """Return the smoothed request rate, or 0 if the server is not serving."""
+        heartbeat = self.heartbeats.get_primary_heartbeat(server)
+        return heartbeat.report.usage.request_rate if heartbeat and heartbeat.report.usage else 0.0
+
+    def get_member_addresses(self, server: ServerRecord) -> dict[str, str]:
+        recent = self.heartbeats.get_recent_heartbeats(server.name)
+        addresses = server.member_addresses | {
+            heartbeat.member: heartbeat.rpc_address for heartbeat in recent
+        }
+        return {member: addresses[member] for member in server.members if member in addresses}
+
+    def get_postgres_hosts(self, server: ServerRecord) -> dict[str, PostgresHosts]:
+        recent = self.heartbeats.get_recent_heartbeats(server.name)
+        hosts = server.postgres_hosts | {item.member: item.postgres_hosts for item in recent}
+        return {member: hosts[member] for member in server.members if hosts.get(member)}
+
+    def get_endpoint(self, server: ServerRecord) -> ServerEndpoint:
+        addresses = self.get_member_addresses(server)
+        members = sorted(addresses, key=lambda member: member != server.configuration.primary)
+        return ServerEndpoint(
+            server.name,
+            server.incarnation,
+            server.configuration.generation,
+            tuple(addresses[member] for member in members),
+            server.driver,
+        )
+
+    def get_assignment_reply(self, server: ServerRecord) -> AssignmentReply:
+        if server.is_lost:
+            raise build_unknown_server_error(server.name)
+        version = CatalogVersion(self.identity, server.version, self.boot_id)
+        may_lack_servers = self.region.expected_server_count > 0
+        assignment = ServerAssignment(
+            server=server.name,
+            driver=server.driver,
+            incarnation=server.incarnation,
+            members=server.members,
+            labels=server.labels,
+            limits=server.limits,
+            configuration=server.configuration,
+            erasable_incarnation=server.erasable_incarnation,
+            erasure_identity=server.erasure_identity,
+            kept_incarnation=server.kept_incarnation,
+            first_identity=server.first_identity,
+            server_count=self._server_count,
+            server_digest=0 if may_lack_servers else compute_server_digest(tuple(self.servers)),
+            catalog=version if self.is_confirmed(server) else None,
+        )
+        return AssignmentReply(
+            assignment,
+            self.get_member_addresses(server),
+            self.boot_id,
+            has_accepted_rollback=server.accepted_workflow_ids is not None,
+        )
+
+    def get_move_totals(self, operation_id: str) -> dict[str, MoveTotals]:
+        """Return the operation's records in `MOVE_TOTALS`, by name. The operation deletes them."""
+        totals = self._mirror.get_records(MOVE_TOTALS)
+        return {name: totals[name] for name in totals if name.startswith(f"{operation_id}/")}
+
+    def describe_absent_servers(self, region: RegionRecord) -> str | None:
+        """Return None unless the last recovery lacked servers that the others remember."""
+        # A server that was only added again has not yet shown which tenants it holds.
+        confirmed = {
+            name
+            for name, server in self.servers.items()
+            if server.confirmed_boot_id is not None and not server.is_lost
+        }
+        known = confirmed.difference(region.added_server_names)
+        if len(known) >= region.expected_server_count:
+            return None
+        removed = set(region.removed_server_names).difference(self.servers)
+        candidates = (confirmed - known).union(removed, filter(self.is_lost, self.servers))
+        if covers_expected_servers(region, known, candidates):
+            return None
+        return (
+            f"the catalog was rebuilt from {len(known)} of {region.expected_server_count} "
+            "servers; start the others, or give up their tenants with "
+            "`tenantshift region resume --forget-absent-servers`"
+        )
+
+    def check_catalog_complete(self) -> None:
+        """Raise `UnavailableError` unless a tenant without a placement certainly does not exist."""
+        check_not_recovering(self.region)
+        for server in self.servers.values():
+            check_confirmed(server, self.boot_id)
+        if absence := self.describe_absent_servers(self.region):
+            raise UnavailableError(absence)
+        if not any(map(self.is_confirmed, self.servers.values())):
+            raise UnavailableError("no server has registered with this catalog yet")

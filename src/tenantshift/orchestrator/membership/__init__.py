@@ -1,0 +1,1 @@
+"""Watches the members of each server, and replaces failed primaries."""

@@ -1,0 +1,1 @@
+"""The orchestrator's services that only PostgreSQL fleets use."""

@@ -1,0 +1,1 @@
+"""Serves routes to routers: lookups and the route feed."""

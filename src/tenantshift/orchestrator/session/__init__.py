@@ -1,0 +1,1 @@
+"""Starts the services that run while an orchestrator has a catalog session."""

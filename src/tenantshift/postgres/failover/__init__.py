@@ -1,0 +1,1 @@
+"""Decides which instance is the primary, and whether its data is current."""

@@ -1,0 +1,109 @@
+"""The agent's side of the PgBouncers' leases: synchronous commits that they all share."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Callable, Mapping
+
+from tenantshift.concurrency.tasks import discard_future
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlError, SqlSession
+from tenantshift.protocol.errors import NotPrimaryError, UnavailableError
+from tenantshift.protocol.poolers import TIMELINE_QUERY, ConfirmPrimary, PrimaryConfirmation
+from tenantshift.protocol.postgres import CONFIRM_PRIMARY, POOLER_ADMIN_ROLE
+
+MAX_SHARED_AGE_SECONDS = 0.25
+COMMIT_WAIT_SECONDS = 0.3
+"""After this, the reply has the previous commit, and a later reply has the slow one."""
+MAX_DIRECT_CONNECTIONS = 16
+
+# A WAL archiver has no replay position, and a logical subscriber has a database.
+_HAS_STANDBYS_QUERY = """
+SELECT current_setting('synchronous_standby_names') <> ''
+    OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical')
+    OR EXISTS (SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid)
+               WHERE datid IS NULL AND replay_lsn IS NOT NULL)
+"""
+
+
+class PrimaryConfirmer:
+    def __init__(
+        self, server: PostgresServer, get_passwords: Callable[[], Mapping[str, str]]
+    ) -> None:
+        self._server = server
+        self._get_passwords = get_passwords
+        self._get_time = asyncio.get_running_loop().time
+        self._confirmed_at = -math.inf
+        self._commit: asyncio.Task[None] | None = None
+        self._has_role = self._is_suspended = False
+        self._role_lock = asyncio.Lock()
+        self.role_error: str | None = None
+        """Why PgBouncer's supervisors have no role with which to renew their leases."""
+        self.is_timeline_read = False
+        self.timeline = 0
+        """As in `DatabaseLocation`. Once it is not 0, it stays."""
+
+    async def refresh_timeline(self) -> None:
+        if not self.timeline:
+            query = f"SELECT ({TIMELINE_QUERY}), ({_HAS_STANDBYS_QUERY})"
+            ((timeline, has_standbys),) = await self._server.fetch_rows(query)
+            if has_standbys or timeline > 1:
+                self.timeline = timeline
+        self.is_timeline_read = True
+
+    async def set_suspension(self, is_suspended: bool) -> None:
+        """While suspended, no supervisor can renew its lease, not even directly."""
+        self._is_suspended = is_suspended
+        if is_suspended:
+            async with self._role_lock:
+                self._has_role = False
+                with contextlib.suppress(SqlError):  # The role does not exist yet.
+                    await self._server.execute(f"ALTER ROLE {POOLER_ADMIN_ROLE} NOLOGIN")
+                query = "SELECT pid FROM pg_stat_activity WHERE usename = %s"
+                pids = await self._server.fetch_column(query, POOLER_ADMIN_ROLE)
+                await self._server.terminate_backends(pids)
+
+    async def confirm_primary(self, request: ConfirmPrimary) -> PrimaryConfirmation:
+        if self._is_suspended:
+            raise UnavailableError("a promotion of this server would not wait for a lease")
+        if self._get_time() - self._confirmed_at > MAX_SHARED_AGE_SECONDS:
+            if self._commit is None or self._commit.done():
+                self._commit = asyncio.create_task(self._commit_message())
+                self._commit.add_done_callback(discard_future)
+            await asyncio.wait([self._commit], timeout=COMMIT_WAIT_SECONDS)
+        if self._confirmed_at == -math.inf:
+            raise UnavailableError(f"{self._server.host}:{self._server.port} has not committed yet")
+        server, age_seconds = self._server, self._get_time() - self._confirmed_at
+        return PrimaryConfirmation(
+            server.host, server.port, self.timeline, age_seconds, server.maintenance_database
+        )
+
+    async def _commit_message(self) -> None:
+        start_time = self._get_time()
+        async with self._server.borrow_session() as session:
+            timeline = await session.fetch_value(TIMELINE_QUERY)
+            self.timeline = self.timeline or timeline
+            if timeline != self.timeline:
+                raise NotPrimaryError(f"{timeline=} has replaced {self.timeline}")
+            await session.commit_durably(CONFIRM_PRIMARY)
+            self._confirmed_at = start_time
+            async with self._role_lock:
+                if not (self._has_role or self._is_suspended):
+                    try:
+                        await self._provide_role(session)
+                    except SqlError as error:  # The next commit repeats it.
+                        self.role_error = str(error)
+                    else:
+                        self._has_role, self.role_error = True, None
+
+    async def _provide_role(self, session: SqlSession) -> None:
+        """Create the role, without privileges, with which a supervisor renews its lease itself."""
+        password = self._get_passwords()[POOLER_ADMIN_ROLE]
+        verifier = quote_literal(session.compute_verifier(POOLER_ADMIN_ROLE, password))
+        with contextlib.suppress(SqlError):  # It exists.
+            await session.execute(f"CREATE ROLE {POOLER_ADMIN_ROLE}")
+        await session.commit_durably(
+            f"ALTER ROLE {POOLER_ADMIN_ROLE} LOGIN PASSWORD {verifier} "
+            f"CONNECTION LIMIT {MAX_DIRECT_CONNECTIONS}"
+        )

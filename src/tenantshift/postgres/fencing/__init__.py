@@ -1,0 +1,1 @@
+"""Closes databases to clients, and stops their writes."""

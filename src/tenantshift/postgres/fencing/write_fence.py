@@ -1,0 +1,224 @@
+"""Stops every write to one database.
+
+`ALLOW_CONNECTIONS false` survives a crash and, unlike `CONNECTION LIMIT 0`, also keeps superusers
+out. The export's own sessions are already connected and never need to reconnect. The column
+`is_frozen` distinguishes this fence from a database that its operator has closed.
+"""
+
+import contextlib
+from collections.abc import Sequence
+
+from tenantshift.postgres.fencing.hba_rules import remove_rejection
+from tenantshift.postgres.fencing.login_block import LoginBlock
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.server import TERMINATION_TIMEOUT_SECONDS, PostgresServer
+from tenantshift.postgres.sql.session import BLOCKED_SQLSTATE, SqlBusyError, SqlError
+from tenantshift.protocol.errors import FailureCause, RefusedError, UnavailableError
+
+_CLOSED_SQLSTATE = "TS002"
+
+# These run on the server, because each round trip would prolong the write pause.
+_DECLARATIONS = """
+DECLARE target name := {database}; own_pids int[] := {own_pids}; pids int[]; blocker text;
+    blocked_at timestamptz; deadline timestamptz := 'infinity';
+    target_oid oid := (SELECT oid FROM pg_database WHERE datname = target);
+"""
+_OPEN_TRANSACTIONS_QUERY = """
+SELECT format('the transaction of pid %s (role %I%s) has been open for %s s',
+              pid, usename, ', application ' || quote_literal(nullif(application_name, '')),
+              round(extract(epoch FROM clock_timestamp() - xact_start), 1))
+FROM pg_stat_activity
+WHERE datname = {database} AND pid <> ALL({own_pids}) AND backend_type = 'client backend'
+    AND xact_start < {started_before}
+    AND NOT (wait_event IS NOT DISTINCT FROM 'advisory' AND pg_blocking_pids(pid) && {own_pids})
+"""
+_PREPARED_TRANSACTIONS_QUERY = """
+SELECT format('prepared transaction %L is unresolved', gid) FROM pg_prepared_xacts
+WHERE database = {database} AND prepared < {started_before}
+"""
+_TRANSACTIONS_QUERY = f"{_OPEN_TRANSACTIONS_QUERY} UNION ALL {_PREPARED_TRANSACTIONS_QUERY} LIMIT 1"
+# A backend that has passed the access check is in `pg_locks` before `pg_stat_activity`. A signalled
+# backend can still commit, so this waits until each has exited.
+_TERMINATE_SESSIONS = f"""
+pids := ARRAY(
+    SELECT pid FROM pg_locks
+    WHERE locktype = 'object' AND classid = 'pg_database'::regclass AND mode = 'RowExclusiveLock'
+        AND objid = target_oid AND pid IS NOT NULL);
+PERFORM pg_stat_clear_snapshot();
+pids := pids || ARRAY(SELECT pid FROM pg_stat_get_activity(NULL) WHERE datid = target_oid);
+LOOP
+    pids := ARRAY(SELECT pid FROM unnest(pids) pid
+                  WHERE CASE WHEN pid <> ALL(own_pids) THEN pg_terminate_backend(pid) END);
+    EXIT WHEN cardinality(pids) = 0;
+    IF clock_timestamp() > deadline THEN
+        RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = format('pids %s do not exit', pids);
+    END IF;
+    PERFORM pg_sleep(0.001);
+END LOOP;
+"""
+# Without that lock, routed transactions would keep starting, and the fence would terminate them.
+_AWAIT_ADVISORY_LOCK = f"""
+WHILE NOT EXISTS (
+    SELECT FROM pg_locks WHERE locktype = 'advisory' AND granted AND pid = ANY(own_pids))
+LOOP
+    IF clock_timestamp() > statement_timestamp() + make_interval(secs => {{grace_seconds}}) THEN
+        RAISE SQLSTATE '{BLOCKED_SQLSTATE}'
+        USING MESSAGE = coalesce(({{transactions_query}}), 'the cutover got no advisory lock');
+    END IF;
+    PERFORM pg_sleep(0.001);
+END LOOP;
+"""
+_BLOCK_WRITES = f"""
+IF NOT (SELECT datallowconn FROM pg_database WHERE datname = target) AND NOT EXISTS (
+    SELECT FROM tenantshift.databases WHERE name = target AND is_frozen)
+THEN RAISE SQLSTATE '{_CLOSED_SQLSTATE}'; END IF;
+PERFORM set_config('lock_timeout', ceil(1000 * {{grace_seconds}} + 1)::text, true);
+{{access_statements}};
+COMMIT;
+blocked_at := clock_timestamp();
+LOOP
+    PERFORM pg_stat_clear_snapshot();
+    blocker := ({{transactions_query}});
+    EXIT WHEN blocker IS NULL;
+    IF clock_timestamp() - blocked_at > make_interval(secs => {{grace_seconds}}) THEN
+        RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = blocker;
+    END IF;
+    PERFORM pg_sleep(0.001);
+END LOOP;
+IF (SELECT datallowconn FROM pg_database WHERE datname = target) THEN
+    RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = 'the database was opened again';
+END IF;
+deadline := clock_timestamp() + make_interval(secs => 2 * {{grace_seconds}});
+{_TERMINATE_SESSIONS}
+blocker := ({{prepared_query}} LIMIT 1);
+IF blocker IS NOT NULL THEN RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = blocker; END IF;
+"""
+_PREPARED_REMEDY = (
+    "; a cutover also holds COMMIT PREPARED in PgBouncer, so suspend two-phase commits for the move"
+)
+_FROZEN_QUERY = "SELECT FROM tenantshift.databases WHERE name = %s AND is_frozen"
+
+
+class Fence:
+    def __init__(self, server: PostgresServer, database: str, own_pids: Sequence[int] = ()) -> None:
+        self._server = server
+        self._database = database
+        self.login_block = LoginBlock(server, database)
+        self._literals = {
+            "database": quote_literal(database),
+            "own_pids": f"ARRAY{list(own_pids)}::int[]",
+        }
+
+    def _build_block(self, statements: str) -> str:
+        block = f"{_DECLARATIONS.format(**self._literals)} BEGIN {statements} END"
+        return f"DO {quote_literal(block)}"
+
+    def _format_query(self, query: str, started_before: str) -> str:
+        return query.format(started_before=started_before, **self._literals)
+
+    async def block_writes(self, grace_seconds: float, awaits_lock: bool = False) -> None:
+        """Return once nothing can write. Call `unblock_writes` after an error too.
+
+        Transactions that are already open get `grace_seconds` to end, and are never terminated.
+        Sessions then get twice as long to exit.
+        With `awaits_lock`, an own session must first acquire an advisory lock in `grace_seconds`.
+        """
+        statements = _BLOCK_WRITES.format(
+            access_statements=self._build_access_statements(is_allowed=False),
+            transactions_query=self._format_query(_TRANSACTIONS_QUERY, "blocked_at"),
+            prepared_query=self._format_query(_PREPARED_TRANSACTIONS_QUERY, "'infinity'"),
+            grace_seconds=grace_seconds,
+        )
+        if awaits_lock:
+            query = self._format_query(_TRANSACTIONS_QUERY, "statement_timestamp()")
+            wait = _AWAIT_ADVISORY_LOCK.format(
+                grace_seconds=grace_seconds, transactions_query=query
+            )
+            statements = wait + statements
+        try:
+            await self._server.execute(self._build_block(statements))
+        except SqlBusyError as error:
+            remedy = _PREPARED_REMEDY if str(error).startswith("prepared transaction") else ""
+            raise UnavailableError(f"{error}{remedy}") from None
+        except SqlError as error:
+            if error.sqlstate == _CLOSED_SQLSTATE:
+                raise self._build_closed_error() from None
+            raise
+
+    async def is_blocked(self) -> bool:
+        query = "SELECT FROM pg_database WHERE datname = %s AND NOT datallowconn"
+        return bool(await self._server.fetch_rows(query, self._database))
+
+    async def is_closed(self) -> bool:
+        """Return whether the operator, rather than this fence, keeps connections out."""
+        return await self.is_blocked() and not await self._is_frozen()
+
+    async def check_open(self) -> None:
+        """No session could copy a closed database."""
+        if await self.is_closed():
+            raise self._build_closed_error()
+
+    def _build_closed_error(self) -> RefusedError:
+        return RefusedError(
+            f'database "{self._database}" has ALLOW_CONNECTIONS false: set it to true, and '
+            "keep clients out with REVOKE CONNECT",
+            cause=FailureCause.TENANT,
+        )
+
+    async def _is_frozen(self) -> bool:
+        return bool(await self._server.fetch_rows(_FROZEN_QUERY, self._database))
+
+    async def unblock_writes(self) -> None:
+        if await self._is_frozen() and await self.is_blocked():
+            await self.set_access(is_allowed=True)
+        else:
+            await self.login_block.unblock_logins()
+
+    async def close_database(self) -> None:
+        """If the database's row stays locked, try `login_block`, and raise `SqlBusyError`."""
+        try:
+            await self.set_access(is_allowed=False)
+        except SqlBusyError:
+            # A repetition must not terminate the superuser who resolves the prepared transaction.
+            if not await self.login_block.is_effective():
+                await self.login_block.block_logins()
+                with contextlib.suppress(SqlBusyError):  # A paused backend exits once it resumes.
+                    await self.terminate_sessions()
+            raise
+
+    async def set_access(self, is_allowed: bool) -> None:
+        """A crash may lose this change, but it also ends the generation that relies on it.
+
+        A transaction that has changed the database's row, and stays open, is terminated.
+        """
+        async with self._server.borrow_session() as session:
+            with session.preempt_blockers():
+                await session.execute(
+                    self._build_access_statements(is_allowed), self.login_block.build_removal()
+                )
+            await remove_rejection(session, self._database)
+
+    def _build_access_statements(self, is_allowed: bool) -> str:
+        """Unlike ALTER DATABASE, an UPDATE also accepts the rest of an interrupted DROP."""
+        database = self._literals["database"]
+        return (
+            f"UPDATE pg_database SET datallowconn = {is_allowed} WHERE datname = {database}; "
+            f"UPDATE tenantshift.databases SET is_frozen = {not is_allowed} WHERE name = {database}"
+        )
+
+    async def terminate_sessions(
+        self, timeout_seconds: float = TERMINATION_TIMEOUT_SECONDS
+    ) -> None:
+        """Return once every session but the fence's own has exited, or raise `SqlBusyError`."""
+        await self._server.execute(self.build_termination(timeout_seconds))
+
+    def build_termination(self, timeout_seconds: float) -> str:
+        """Return `terminate_sessions` as a statement."""
+        deadline = f"deadline := clock_timestamp() + make_interval(secs => {timeout_seconds});"
+        return self._build_block(deadline + _TERMINATE_SESSIONS)
+
+    async def find_long_transaction(self, min_age_seconds: float) -> str | None:
+        """Describe a transaction that would probably make `block_writes` fail."""
+        started_before = f"now() - make_interval(secs => {min_age_seconds})"
+        query = self._format_query(_TRANSACTIONS_QUERY, started_before)
+        return next(iter(await self._server.fetch_column(query)), None)

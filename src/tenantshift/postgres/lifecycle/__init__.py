@@ -1,0 +1,1 @@
+"""Creates, measures and drops the copies of tenants."""

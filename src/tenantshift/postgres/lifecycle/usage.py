@@ -1,0 +1,244 @@
+"""Files, bytes and load of each database, measured through SQL."""
+
+import asyncio
+import contextlib
+import math
+from collections import deque
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from tenantshift.handoff.load import LoadMeter, RateMeter
+from tenantshift.postgres.lifecycle.catchup_counter import CatchupCounter
+from tenantshift.postgres.lifecycle.orphan_directories import DATA_DIRECTORIES, OrphanDirectories
+from tenantshift.postgres.sql.catalog_text import has_invalid_bytes, restore_bytes
+from tenantshift.postgres.sql.quoting import quote_identifier
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.names import TEMPLATE_PREFIX
+from tenantshift.protocol.types import CopyId, Footprint, TenantUsage
+
+MARGIN_FILE_COUNT = 256
+"""For the server's own directories and status files, temporary files and new WAL segments."""
+MEASUREMENT_SECONDS_PER_REFRESH = 0.1
+MIN_TRAFFIC_RATE = 10.0
+"""Moves are not paced on a server with fewer transactions per second."""
+MIN_TENANT_RATE = 1.0
+"""The cutover of a tenant with fewer transactions per second does not suspend other moves."""
+ASSUMED_RATE_SECONDS = 30.0
+
+# Sizes are stored, so that a new primary need not list millions of files before it can serve.
+_MEASURE_QUERY = f"""
+INSERT INTO tenantshift.footprints
+SELECT oid,
+    1 + (SELECT count(*) FROM {DATA_DIRECTORIES}, pg_ls_dir(parent || '/' || d.oid, true, false)),
+    coalesce(pg_database_size(oid), 0)
+FROM pg_database d WHERE {{condition}}
+ON CONFLICT (database_oid) DO UPDATE
+    SET file_count = excluded.file_count, size_bytes = excluded.size_bytes
+RETURNING file_count, size_bytes
+"""
+_DATABASES_QUERY = """
+WITH dropped AS (
+    DELETE FROM tenantshift.footprints WHERE database_oid NOT IN (SELECT oid FROM pg_database))
+SELECT datname, xact_commit + xact_rollback, tup_inserted + tup_updated + tup_deleted,
+    session_time, numbackends * %s::bigint, coalesce(file_count, 0), coalesce(size_bytes, 0)
+FROM pg_stat_database LEFT JOIN tenantshift.footprints ON database_oid = datid
+WHERE datname IS NOT NULL
+"""
+_OVERHEAD_QUERY = """
+SELECT (SELECT count(*) FROM pg_ls_dir('pg_wal')) + (SELECT count(*) FROM pg_ls_dir('global'))
+    + (SELECT count(*) FROM pg_ls_dir('pg_xact'))
+"""
+
+
+@dataclass
+class _DatabaseUsage:
+    requests: LoadMeter
+    writes: RateMeter
+    footprint: Footprint
+    counters: tuple[int, int] | None = None  # transactions and written rows
+    session_milliseconds: float = 0.0  # Only a client's backend adds to this, with its counters.
+    catchup_count: int = 0  # not yet subtracted, because backends report their counters late
+    assumed_rate: float = 0.0
+    assumed_until: float = -math.inf
+
+
+class UsageTracker:
+    """A tenant's own DDL creates files without asking, so these figures lag by a few seconds."""
+
+    def __init__(self, server: PostgresServer) -> None:
+        self._server = server
+        self._catchup_counter = CatchupCounter(server)
+        self.orphans = OrphanDirectories(server)
+        self._get_time = asyncio.get_running_loop().time
+        self._databases: dict[str, _DatabaseUsage] = {}
+        self._total = self._overhead = self._pending = Footprint()
+        self._changed_during_refresh: set[str] = set()
+        self._outdated: dict[str, None] = {}  # in the order of their first write
+        self._rotation: deque[str] = deque()
+        self.reserved_databases: set[str] = set()
+        """Databases that a reservation covers."""
+        self.request_rate = self.write_rate = self._traffic_rate = 0.0
+
+    def get_usage(self) -> Footprint:
+        reserved = sum(map(self.get_footprint, self.reserved_databases), Footprint())
+        return self._total + self._overhead + self._pending - reserved
+
+    @contextlib.contextmanager
+    def count_pending_files(self, footprint: Footprint) -> Iterator[None]:
+        """Count `footprint` as usage while the block creates and measures it."""
+        self._pending += footprint
+        try:
+            yield
+        finally:
+            self._pending -= footprint
+
+    def get_file_count(self) -> int:
+        """Return the measured files, with imports and without the margin."""
+        return (self._total + self._overhead).file_count - MARGIN_FILE_COUNT
+
+    def get_footprint(self, name: str) -> Footprint:
+        return self._databases[name].footprint if name in self._databases else Footprint()
+
+    def get_tenant_usage(self, copy: CopyId, name: str) -> TenantUsage:
+        database, now = self._get_database(name), self._get_time()
+        request_rate, observed_seconds = database.requests.compute_sustained_rate(now)
+        return TenantUsage(
+            copy.tenant,
+            copy.epoch,
+            database.footprint.file_count,
+            database.footprint.size_bytes,
+            request_rate,
+            database.writes.compute_rate(now),
+            observed_seconds,
+        )
+
+    def has_traffic(self) -> bool:
+        return self._traffic_rate >= MIN_TRAFFIC_RATE
+
+    def compute_request_rate(self, name: str) -> float:
+        return self._get_database(name).requests.compute_rate(self._get_time())
+
+    def assume_request_rate(self, name: str, rate: float) -> None:
+        """Have `has_traffic` use `rate` for `ASSUMED_RATE_SECONDS`.
+
+        A source would count its export's own transactions. A target would see the traffic late.
+        """
+        database = self._get_database(name)
+        database.assumed_rate = rate
+        database.assumed_until = self._get_time() + ASSUMED_RATE_SECONDS
+
+    def _is_served(self, name: str) -> bool:
+        is_internal = name == self._server.maintenance_database or name.startswith(TEMPLATE_PREFIX)
+        return not is_internal and not name.endswith((".new", ".old"))
+
+    def _sum_rates(self) -> None:
+        now = self._get_time()
+        self.request_rate = self.write_rate = self._traffic_rate = 0.0
+        for name, database in self._databases.items():
+            rate = database.requests.compute_rate(now)
+            if name != self._server.maintenance_database:
+                self.request_rate += rate
+            if self._is_served(name):
+                is_assumed = now < database.assumed_until
+                self._traffic_rate += database.assumed_rate if is_assumed else rate
+                self.write_rate += 0 if is_assumed else database.writes.compute_rate(now)
+
+    async def measure_database(self, name: str) -> Footprint:
+        self._outdated.pop(name, None)
+        if has_invalid_bytes(name):
+            query = _MEASURE_QUERY.format(condition="namesend(datname) = %s")
+            rows = await self._server.fetch_rows(query, restore_bytes(name))
+        else:
+            query = _MEASURE_QUERY.format(condition="datname = %s")
+            rows = await self._server.fetch_rows(query, name)
+        for row in rows:
+            self._set_footprint(name, Footprint(*row))
+            self._changed_during_refresh.add(name)
+        return self.get_footprint(name)
+
+    async def drop_database(self, name: str) -> None:
+        statement = f"DROP DATABASE IF EXISTS {quote_identifier(name)} WITH (FORCE)"
+        await self._server.execute(statement)
+        self._remove_database(name)
+        self._changed_during_refresh.add(name)
+
+    def rename_database(self, name: str, new_name: str) -> None:
+        if name != new_name and name in self._databases:
+            self._remove_database(new_name)  # A refresh may have seen the new name already.
+            self._databases[new_name] = self._databases.pop(name)
+            self._changed_during_refresh.update((name, new_name))
+            if self._is_served(new_name) and not self._is_served(name):
+                self._traffic_rate += self._databases[new_name].assumed_rate
+
+    async def refresh(self) -> None:
+        """Update the load, then measure new databases and some of those that were written to."""
+        catchup_count = await self._catchup_counter.count_new_transactions()
+        self._changed_during_refresh.clear()
+        result = await self._server.fetch_rows(_DATABASES_QUERY, catchup_count)
+        rows = {row[0]: row[1:] for row in result}
+        for name in self._databases.keys() - rows.keys() - self._changed_during_refresh:
+            self._remove_database(name)
+        for name in rows.keys() - self._changed_during_refresh:
+            self._update_database(name, *rows[name])
+        self._sum_rates()
+        (file_count,) = await self._server.fetch_column(_OVERHEAD_QUERY)
+        await self.orphans.refresh()
+        self._overhead = Footprint(file_count + MARGIN_FILE_COUNT) + self.orphans.get_footprint()
+        await self._measure_outdated_databases()
+
+    async def measure_new_databases(self, names: Iterable[str]) -> None:
+        for name in names:
+            if not self.get_footprint(name).file_count:
+                await self.measure_database(name)
+
+    async def _measure_outdated_databases(self) -> None:
+        await self.measure_new_databases(self._databases.keys() - self.reserved_databases)
+        # VACUUM and checkpoints change files without writing a row.
+        self._rotation = self._rotation or deque(self._databases)
+        self._outdated[self._rotation.popleft()] = None
+        deadline = self._get_time() + MEASUREMENT_SECONDS_PER_REFRESH
+        while self._outdated and self._get_time() < deadline:
+            await self.measure_database(next(iter(self._outdated)))
+
+    def _update_database(
+        self,
+        name: str,
+        transaction_count: int,
+        row_count: int,
+        session_milliseconds: float,
+        catchup_count: int,
+        file_count: int,
+        size_bytes: int,
+    ) -> None:
+        self._set_footprint(name, Footprint(file_count, size_bytes))
+        database = self._databases[name]
+        if database.counters:
+            new_count = max(0, transaction_count - database.counters[0])
+            if session_milliseconds == database.session_milliseconds:
+                new_count = 0  # Autovacuum uses a transaction for each table.
+            request_count = new_count - catchup_count - database.catchup_count
+            database.requests.count += max(0, request_count)
+            database.catchup_count = max(0, -request_count)
+            database.writes.count += max(0, row_count - database.counters[1])
+            if row_count != database.counters[1]:
+                self._outdated[name] = None
+        database.session_milliseconds = session_milliseconds
+        is_reserved = name in self.reserved_databases  # The copy's own writes are not load.
+        if is_reserved:
+            database.requests = LoadMeter(self._get_time())
+        database.counters = None if is_reserved else (transaction_count, row_count)
+
+    def _get_database(self, name: str) -> _DatabaseUsage:
+        if name not in self._databases:
+            now = self._get_time()
+            self._databases[name] = _DatabaseUsage(LoadMeter(now), RateMeter(now), Footprint())
+        return self._databases[name]
+
+    def _set_footprint(self, name: str, footprint: Footprint) -> None:
+        database = self._get_database(name)
+        self._total += footprint - database.footprint
+        database.footprint = footprint
+
+    def _remove_database(self, name: str) -> None:
+        self._set_footprint(name, Footprint())
+        del self._databases[name]

@@ -1,0 +1,1 @@
+"""Periodic checks that report a server's resources and problems."""

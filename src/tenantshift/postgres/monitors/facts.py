@@ -1,0 +1,98 @@
+"""Checks one server for `doctor`, and collects what must agree between servers."""
+
+import asyncio
+import shlex
+from collections.abc import Container, Iterator, Mapping
+from typing import Any
+
+from tenantshift.postgres.access.commands import collect_required_roles, list_enabled_roles
+from tenantshift.postgres.monitors.passwords import check_owner_password
+from tenantshift.postgres.moves.driver import PostgresDriver
+from tenantshift.postgres.schema.features import read_features
+from tenantshift.postgres.schema.role_uses import find_using_databases
+from tenantshift.postgres.sql.hosts import connect_to_primaries, describe_superseded_primary
+from tenantshift.postgres.sql.programs import find_client_program
+from tenantshift.postgres.sql.session import SqlError
+from tenantshift.postgres.sql.settings_check import check_settings
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.postgres import Finding, ServerFacts
+from tenantshift.protocol.types import ServerLimits
+
+# The agent's sessions override these settings, so they are read from the configuration files.
+_SESSION_DEFAULTS_QUERY = """
+SELECT name, coalesce(
+    (SELECT setting FROM pg_file_settings f WHERE lower(f.name) = lower(s.name)
+     ORDER BY seqno DESC LIMIT 1), boot_val)
+FROM pg_settings s WHERE name IN (
+    'TimeZone', 'DateStyle', 'IntervalStyle', 'search_path', 'default_text_search_config',
+    'lc_monetary', 'lc_numeric', 'lc_time', 'default_transaction_isolation',
+    'standard_conforming_strings', 'bytea_output')
+"""
+_ASYNCHRONOUS_REPLICATION_QUERY = """
+SELECT bool_and(sync_state = 'async') FROM pg_stat_replication JOIN pg_stat_activity USING (pid)
+WHERE datid IS NULL AND replay_lsn IS NOT NULL
+"""
+_OWNERS_QUERY = """
+SELECT DISTINCT rolname, rolcanlogin AND NOT rolsuper, starts_with(rolpassword, 'SCRAM-')
+FROM pg_database JOIN pg_authid r ON r.oid = datdba WHERE datname = ANY(%s::name[])
+"""
+
+
+async def collect_facts(
+    driver: PostgresDriver,
+    connection_parameters: Mapping[str, Any],
+    roles_with_password: Container[str],
+) -> ServerFacts:
+    server = driver.server
+    databases = await driver.names.list_databases()
+    facts = ServerFacts(
+        findings=await check_settings(server, driver.ledger.state.limits or ServerLimits()),
+        roles=await list_enabled_roles(server),
+        required_roles=(required_roles := await collect_required_roles(server, databases)),
+        role_databases=await find_using_databases(server, required_roles),
+        features=await read_features(server),
+        session_defaults=dict(await server.fetch_rows(_SESSION_DEFAULTS_QUERY)),
+    )
+    await _check_programs(driver, facts)
+    await _check_replication(connection_parameters, facts)
+    owners = await server.fetch_rows(_OWNERS_QUERY, databases)
+    facts.findings.extend(_check_owners(owners, roles_with_password))
+    facts.findings.extend(
+        await check_owner_password(server, driver.get_passwords(), includes_unused_role=True)
+    )
+    return facts
+
+
+def _check_owners(
+    rows: list[tuple[str, bool, bool | None]], roles_with_password: Container[str]
+) -> Iterator[Finding]:
+    for role, is_ordinary, has_scram_hash in rows:
+        problem = f'the database owner "{role}" cannot log in to PgBouncer'
+        if not is_ordinary:
+            fix = "replace it in the connection URL with a login role that is not a superuser"
+            yield Finding("warning", f"{problem}, because it is SUPERUSER or NOLOGIN", fix)
+        elif not has_scram_hash and role not in roles_with_password:
+            fix = f"run `tenantshift role password {shlex.quote(role)}`"
+            yield Finding("warning", f"{problem}, because it has no SCRAM hash", fix)
+
+
+async def _check_programs(driver: PostgresDriver, facts: ServerFacts) -> None:
+    for program in ("pg_dump", "psql"):
+        try:
+            await asyncio.to_thread(find_client_program, program, driver.server.major_version)
+        except RefusedError as error:
+            facts.findings.append(Finding("error", *str(error).split(": ", 1)))
+    try:
+        await driver.server.execute("LOAD 'test_decoding'")
+    except SqlError as error:
+        fix = "install PostgreSQL's contrib modules"
+        facts.findings.append(Finding("error", f"streamed moves fail: {error}", fix))
+
+
+async def _check_replication(connection_parameters: Mapping[str, Any], facts: ServerFacts) -> None:
+    async with connect_to_primaries(connection_parameters) as primaries:
+        if problem := describe_superseded_primary(primaries):
+            facts.findings.append(Finding("error", problem, "stop it, and make it a standby"))
+        if await primaries[0].session.fetch_value(_ASYNCHRONOUS_REPLICATION_QUERY):
+            problem = "no standby is synchronous, so a promotion can undo commits and moves"
+            facts.findings.append(Finding("warning", problem, "set synchronous_standby_names"))

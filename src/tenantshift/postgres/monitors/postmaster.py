@@ -1,0 +1,49 @@
+"""Reports a postmaster that admits no session, through a session that is already open.
+
+An adopted server has no supervisor to detect that. A login probe would also fail on a busy host.
+"""
+
+import asyncio
+import contextlib
+
+from tenantshift.concurrency.supervision import TASK_FAILING
+from tenantshift.handoff.problems import ProblemBoard
+from tenantshift.postgres.sql.postmaster_faults import PostmasterFault
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlError, SqlSession
+from tenantshift.protocol.problems import Problem
+
+SAMPLE_INTERVAL_SECONDS = 2.0
+MIN_SAMPLE_COUNT = 3
+
+_FILE_QUERY = "SELECT coalesce(pg_read_binary_file(%s, 0, 8192, true), '')"
+_NEXT_STEPS = {
+    PostmasterFault.SUSPENDED: "send SIGCONT to the postmaster, or detach its debugger",
+    PostmasterFault.SHUTTING_DOWN: "run `pg_ctl stop -m fast`, which ends the agents' sessions",
+}
+
+
+async def _read_fault(session: SqlSession) -> PostmasterFault | None:
+    # A security policy can deny access to /proc, and the lock file can be incomplete.
+    with contextlib.suppress(SqlError, ValueError):
+        pid, *_, status = (await session.fetch_value(_FILE_QUERY, "postmaster.pid")).split()
+        process_status = await session.fetch_value(_FILE_QUERY, f"/proc/{int(pid)}/status")
+        if b"\nstate:\tt" in process_status.lower():
+            return PostmasterFault.SUSPENDED
+        if status == b"stopping":
+            return PostmasterFault.SHUTTING_DOWN
+    return None
+
+
+async def monitor_postmaster(server: PostgresServer, problems: ProblemBoard) -> None:
+    """Report a fault after `MIN_SAMPLE_COUNT` consecutive samples, and clear it after one."""
+    for _ in range(MIN_SAMPLE_COUNT):
+        await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+        async with server.borrow_session() as session:
+            fault = await _read_fault(session)
+        if fault is None:
+            problems.set_problems("postmaster", [])
+            return
+        message = f"{fault}, so logins fail"
+        problem = Problem(kind=TASK_FAILING, message=message, next_step=_NEXT_STEPS[fault])
+    problems.set_problems("postmaster", [problem])

@@ -1,0 +1,180 @@
+"""Runs a move's checks in advance, for `doctor` and dry runs."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable
+from functools import partial
+
+import msgspec
+from msgspec import Struct
+
+from tenantshift.concurrency.tasks import map_concurrently
+from tenantshift.postgres.access.indirect_roles import read_all_roles
+from tenantshift.postgres.fencing.write_fence import Fence
+from tenantshift.postgres.moves.driver import PostgresDriver
+from tenantshift.postgres.schema import unsupported
+from tenantshift.postgres.schema.environment import (
+    DIFFERENCE_PREFIXES,
+    DatabaseEnvironment,
+    check_environment,
+    read_environment,
+)
+from tenantshift.postgres.schema.features import read_features, read_required_features
+from tenantshift.postgres.schema.libraries import check_preloaded_libraries
+from tenantshift.postgres.schema.properties import read_properties
+from tenantshift.postgres.schema.roles import DatabaseRoles
+from tenantshift.postgres.schema.tablespaces import read_used_tablespaces
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
+from tenantshift.postgres.transfer.trial_restore import TrialRestorer
+from tenantshift.protocol import preflight
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+from tenantshift.protocol.poolers import POOL_MODE_SETTING, PoolMode
+from tenantshift.protocol.postgres import Finding
+from tenantshift.protocol.types import CopyRole
+
+MAX_CONCURRENT_INSPECTIONS = 8
+
+_CONFIRMATION_FUNCTION_QUERY = """
+SELECT oid::regprocedure::text FROM pg_proc
+WHERE proname = 'pg_logical_emit_message' AND pronamespace = 'pg_catalog'::regnamespace
+    AND proargtypes[2] = 'text'::regtype AND NOT has_function_privilege('public', oid, 'EXECUTE')
+"""
+
+
+class _Requirements(Struct, frozen=True):
+    features: list[str]
+    roles: DatabaseRoles
+    settings: set[str]
+    database: str
+    environment: DatabaseEnvironment
+
+
+class Preflight:
+    def __init__(self, driver: PostgresDriver) -> None:
+        self._driver = driver
+        self._server = driver.server
+        self._trials = TrialRestorer(driver.server, driver.usage, driver.templates)
+        self._acceptance_lock = asyncio.Lock()
+
+    async def list_databases(self, request: preflight.ListDatabases) -> dict[str, str | None]:
+        names, state = self._driver.names, self._driver.ledger.state
+        databases = dict[str, str | None].fromkeys(await names.list_unmanaged_databases())
+        for copy in state.copies:
+            if state.get_role(copy) is CopyRole.ACTIVE:
+                databases[names.get_name(copy)] = copy.tenant
+        return databases
+
+    async def inspect_databases(
+        self, request: preflight.InspectDatabases
+    ) -> list[preflight.DatabaseFacts]:
+        inspect = partial(self._inspect_database, request.include_requirements)
+        return await map_concurrently(inspect, request.databases, MAX_CONCURRENT_INSPECTIONS)
+
+    async def _inspect_database(
+        self, include_requirements: bool, database: str
+    ) -> preflight.DatabaseFacts:
+        """A database that a move has frozen or retired refuses the session, and has no finding."""
+        try:
+            with contextlib.closing(await self._server.open_session(database)) as session:
+                features = await read_required_features(session)
+                findings = await self._find_source_problems(session, database)
+                cause = await _find_disconnection_cause(self._server, database)
+                if not include_requirements:
+                    return preflight.DatabaseFacts(findings, features, disconnection_cause=cause)
+                requirements = await self._read_requirements(session, database, features)
+            return preflight.DatabaseFacts(
+                findings, [], msgspec.msgpack.encode(requirements), cause
+            )
+        except SessionLostError:
+            check = Fence(self._server, database).check_open()
+            return preflight.DatabaseFacts(await _convert_refusal(check))
+        except RefusedError as error:
+            finding = Finding("warning", f"the check failed: {error}", "run it again")
+            return preflight.DatabaseFacts([finding])
+
+    async def _find_source_problems(self, session: SqlSession, database: str) -> list[Finding]:
+        blockers = await unsupported.find_blockers(self._server, session)
+        findings = [Finding("error", *item) for item in blockers]
+        findings = findings or await self._trials.find_restore_problems(session, database)
+        if function := await session.fetch_value(_CONFIRMATION_FUNCTION_QUERY):
+            fix = f"GRANT EXECUTE ON FUNCTION {function} TO each role that clients use"
+            findings.append(Finding("warning", "some roles cannot confirm the primary", fix))
+        return findings
+
+    async def _read_requirements(
+        self, session: SqlSession, database: str, features: list[str]
+    ) -> _Requirements:
+        roles = await read_all_roles(self._server, session, database)
+        properties = await read_properties(self._server, database)
+        settings = properties.collect_settings(roles.roles)
+        tablespaces = await read_used_tablespaces(self._server, session, [], settings)
+        features = [*{*features, *(f"tablespace {tablespace.name}" for tablespace in tablespaces)}]
+        environment = await read_environment(
+            self._server, session, properties, roles.roles, has_probes=False
+        )
+        return _Requirements(features, roles, settings, database, environment)
+
+    async def check_requirements(self, request: preflight.CheckRequirements) -> list[list[Finding]]:
+        server, features = self._server, set(await read_features(self._server))
+        unmanaged_databases = await self._driver.names.list_unmanaged_databases()
+
+        async def find_target_problems(encoded: bytes) -> list[Finding]:
+            required = msgspec.msgpack.decode(encoded, type=_Requirements)
+            findings = [
+                *preflight.find_missing_features(required.features, features),
+                *await _convert_refusal(check_preloaded_libraries(server, required.settings)),
+                *await _convert_refusal(check_environment(server, required.environment)),
+                *await _convert_refusal(self._driver.lifecycle.roles.check_roles(required.roles)),
+            ]
+            if required.database in unmanaged_databases:
+                findings += await _convert_refusal(
+                    self._driver.names.check_name_unused(required.database)
+                )
+            return findings
+
+        return await map_concurrently(
+            find_target_problems, request.requirements, MAX_CONCURRENT_INSPECTIONS
+        )
+
+    async def drop_templates(self, request: preflight.DropTemplates) -> None:
+        await self._driver.templates.drop_idle_templates(idle_seconds=0)
+
+    async def set_difference_acceptance(
+        self, request: preflight.SetDifferenceAcceptance
+    ) -> list[str]:
+        if self._driver.ledger.state.get_role(request.copy) is not CopyRole.ACTIVE:
+            raise RefusedError(f"tenant {request.copy.tenant} has just moved: run this again")
+        database, name = self._driver.names.get_name(request.copy), request.object_name
+        async with self._acceptance_lock:
+            with contextlib.closing(await self._server.open_session(database)) as session:
+                accepted = await unsupported.read_accepted_differences(session)
+                differences = await unsupported.find_unavoidable_differences(self._server, session)
+                known = accepted.union(differences)
+                if name not in known and not name.startswith(DIFFERENCE_PREFIXES):
+                    raise InvalidRequestError(
+                        f"object={name!r} is not a difference that can be accepted; "
+                        f"those of tenant {request.copy.tenant} are {sorted(known)}"
+                    )
+                accepted = accepted | {name} if request.is_accepted else accepted - {name}
+                await unsupported.store_accepted_differences(session, database, accepted)
+        return sorted(accepted)
+
+
+async def _find_disconnection_cause(server: PostgresServer, database: str) -> str | None:
+    settings = (await read_properties(server, database)).settings.get("", [])
+    if f"{POOL_MODE_SETTING}={PoolMode.SESSION}" in settings:
+        return "it has session pooling"
+    return None
+
+
+async def _convert_refusal(check: Awaitable[object]) -> list[Finding]:
+    """A refusal's message is its problem, a colon and its fix."""
+    try:
+        await check
+    except SqlError:
+        raise
+    except RefusedError as error:
+        problem, _, fix = str(error).partition(": ")
+        return [Finding("error", problem, fix or "correct that on the server")]
+    return []

@@ -1,0 +1,1 @@
+"""The PostgreSQL driver's side of the handoff protocol."""

@@ -1,0 +1,533 @@
+"""`handoff.driver.Driver` for a PostgreSQL server, during one generation."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from tenantshift.concurrency.tasks import gather_all
+from tenantshift.handoff import records
+from tenantshift.handoff.driver import ProgressCallback
+from tenantshift.handoff.service import ServerService
+from tenantshift.postgres.access.hba import HbaCheck
+from tenantshift.postgres.access.transfer import AccessExport, AccessImport, ProvideAccess
+from tenantshift.postgres.fencing.write_fence import Fence
+from tenantshift.postgres.lifecycle.copies import DatabaseLifecycle, build_rename_effects
+from tenantshift.postgres.lifecycle.usage import UsageTracker
+from tenantshift.postgres.moves.asynchronous_handoff import AsynchronousFreezes
+from tenantshift.postgres.moves.audit import list_unmanaged_data, scan_server
+from tenantshift.postgres.moves.committer import LedgerCommitter
+from tenantshift.postgres.moves.conversion_check import ConversionCheck
+from tenantshift.postgres.moves.handoff_rename import HandoffRename
+from tenantshift.postgres.moves.property_guard import build_property_check, read_property_digest
+from tenantshift.postgres.moves.unknown_handoffs import UnknownHandoffs
+from tenantshift.postgres.sql.catalog_text import refuse_invalid_text
+from tenantshift.postgres.sql.plpgsql import install_plpgsql
+from tenantshift.postgres.sql.session import (
+    BLOCKED_SQLSTATE,
+    SessionLostError,
+    SqlBusyError,
+    SqlError,
+)
+from tenantshift.postgres.state.ledger_store import LedgerStore
+from tenantshift.postgres.state.names import (
+    TEMPLATE_PATTERN,
+    DatabaseNames,
+    Rename,
+    build_oid_update,
+    check_tenant_name,
+    format_database_name,
+    format_retired_name,
+)
+from tenantshift.postgres.state.standbys import StandbyMonitor
+from tenantshift.postgres.transfer.checkpoints import ImportCheckpointer
+from tenantshift.postgres.transfer.export import Export, ExportContext
+from tenantshift.postgres.transfer.import_pacer import ImportPacer
+from tenantshift.postgres.transfer.imports import Import, ImportContext, build_interruption_error
+from tenantshift.postgres.transfer.messages import ApplyBatch
+from tenantshift.postgres.transfer.read_views import clean_source_database
+from tenantshift.postgres.transfer.templates import TemplateCache
+from tenantshift.postgres.transfer.work_gate import WorkGate
+from tenantshift.protocol.commands import CopyEntry, DiskScan, FreezePoint
+from tenantshift.protocol.errors import (
+    StaleEpochError,
+    UnavailableError,
+)
+from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.server_client import ServerClient
+from tenantshift.protocol.types import (
+    CopyId,
+    CopyRole,
+    Footprint,
+    InitialCopySpec,
+    LogPosition,
+    MoveParameters,
+    TenantUsage,
+)
+
+CUTOVER_WAIT_SECONDS = 1.0
+TERMINATION_TIMEOUT_SECONDS = 0.05
+"""The server's other ledger records wait this long for a cutover's sessions to exit."""
+HANDOFF_LOCK_TIMEOUT_SECONDS = 3
+"""A transaction in any database can lock the tenant's. The move then rolls back."""
+ACTIVATION_LOCK_TIMEOUT_MS = 50
+MAX_DUMP_COUNT = 1
+"""At once, on a source with traffic. Each keeps three processes busy."""
+
+_DUPLICATE_DATABASE_SQLSTATE = "42P04"
+
+
+class PostgresDriver:
+    def __init__(
+        self,
+        member: str,
+        service: ServerService,
+        store: LedgerStore,
+        standbys: StandbyMonitor,
+        context: ExportContext,
+        get_passwords: Callable[[], Mapping[str, str]],
+        get_connection_parameters: Callable[[], Mapping[str, Any]],
+    ) -> None:
+        self._member = member
+        self._problems, self._tasks = service.problems, service.problems.tasks
+        self.get_passwords = get_passwords
+        self.store = store
+        self.standbys = standbys
+        self.ledger = store.ledger
+        self.server = server = context.server
+        self.names = DatabaseNames(server, self.ledger)
+        self.conversion_check = ConversionCheck(self.names, get_connection_parameters)
+        self.usage = UsageTracker(server)
+        self.lifecycle = DatabaseLifecycle(
+            server, service, self.ledger, self.names, self.usage, get_passwords, context.poolers
+        )
+        pacer = ImportPacer(server, self.usage.has_traffic, context.poolers.measure_round_trip)
+        self.templates = TemplateCache(server, self.ledger, self.usage, pacer)
+        self._checkpointer = ImportCheckpointer(server, self.usage)
+        self._export_context = context
+        self._freezes = AsynchronousFreezes(
+            server, standbys, ServerClient(context.network), service.is_target_lost
+        )
+        self.unknown_handoffs = UnknownHandoffs(
+            server, self.ledger, self.names, self._freezes, service.problems
+        )
+        self._export_gate = WorkGate(
+            lambda: MAX_DUMP_COUNT if self.usage.has_traffic() else math.inf
+        )
+        self._import_context = ImportContext(
+            server,
+            self.names,
+            self.usage,
+            self.templates,
+            self.lifecycle.roles.provide_roles,
+            service.extend_reservation,
+            pacer,
+            self._checkpointer,
+        )
+        self._exports: dict[CopyId, Export] = {}  # by the target's copy
+        self._imports: dict[CopyId, Import] = {}
+        self._access_exports: dict[CopyId, AccessExport] = {}  # by the target's copy
+        self._property_digests: dict[CopyId, str] = {}  # by the target's copy
+        self._access_imports: dict[CopyId, AccessImport] = {}
+        self._interrupted_imports = {
+            copy
+            for copy, entry in self.ledger.state.copies.items()
+            if entry.role in records.IMPORT_ROLES
+        }
+        self._superseded_copies: set[CopyId] = set()
+        self._waiting_exports: set[CopyId] = set()  # whose latest check before a cutover failed
+        self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
+        self._rename: Rename | None = None  # commits with the committer's current record
+        self._handoff_rename = handoff_rename = HandoffRename(server)
+        self.committer = LedgerCommitter(
+            server, store, self._freezes, self._update_volatile_state, handoff_rename.revert_pending
+        )
+        self.can_stream = False
+
+    async def start(self) -> None:
+        """Load what serving needs."""
+        await install_plpgsql(self.server)
+        await self._handoff_rename.revert_interrupted(self.ledger.state)
+        await self.names.load()
+        await self._freezes.start()
+        await self.unknown_handoffs.start()
+        await self.lifecycle.partial_imports.create_table()
+        await self.lifecycle.roles.create_tables()
+        await self.server.configure_bulk_writes(has_standbys=self.standbys.required_count > 0)
+        self.can_stream = await self.server.fetch_column("SHOW wal_level") == ["logical"]
+        for copy in self.ledger.state.copies:
+            self._track_reservation(copy)
+        await self.refresh_usage()
+        query = "SELECT datname FROM pg_database WHERE datname ~ %s"
+        self.templates.discard_templates(await self.server.fetch_column(query, TEMPLATE_PATTERN))
+
+    async def undo_freezes(self) -> None:
+        """End the freezes that the previous primary left, unless that needs their target."""
+        held = {*self._freezes.inherited, *self.unknown_handoffs.held.list_copies()}
+        for export in self.ledger.state.exports.values():
+            if export.move.source_copy not in held:
+                with contextlib.suppress(SqlError):  # The export's job repeats it.
+                    await self.unfreeze(export.move)
+
+    async def refresh_usage(self) -> None:
+        """A server whose files cannot be counted serves its tenants, but accepts no import."""
+        try:
+            await self.usage.refresh()
+        except SqlBusyError:
+            raise
+        except SqlError as error:
+            problem = Problem(
+                kind="usage_unknown",
+                message=f"the files of PostgreSQL's databases cannot be counted: {error}",
+                next_step="remove that cause",
+                blocks_imports=True,
+            )
+            self._problems.set_problems("usage", [problem])
+            return
+        self._problems.set_problems("usage", [])
+        self._checkpointer.start_checkpoint()
+
+    async def wait_for_cutover(self, copy: CopyId) -> None:
+        if self.ledger.state.get_role(copy) is CopyRole.ACTIVE:
+            self.unknown_handoffs.held.check_tenant(copy.tenant)
+        try:
+            async with asyncio.timeout(CUTOVER_WAIT_SECONDS):
+                while cutover := self._cutovers.get(copy):
+                    await cutover.wait()
+        except TimeoutError:
+            raise UnavailableError(f"copy {copy} is frozen for its cutover") from None
+
+    def is_renaming(self, copy: CopyId) -> bool:
+        """Whether PostgreSQL may have committed a name that the ledger has not applied yet."""
+        return self.committer.lock.locked() and bool(self._rename and self._rename.copy == copy)
+
+    async def commit(self, record: records.Record) -> None:
+        if isinstance(record, records.CopyFenced):
+            await self._close_superseded_copy(record)
+        if isinstance(record, records.HandoffCommitted):
+            await self._stop_export(record.move)
+        try:
+            if await self._commit_cutover(record):
+                return
+            if isinstance(record, records.HandoffCommitted):  # Autovacuum ignores the fence.
+                await self._terminate_source_sessions(record)
+            await self.committer.commit_record(record, self._build_effects)
+        except StaleEpochError:
+            if isinstance(record, records.CopyRevived):
+                await self._discard_partial_import(record.copy)
+            raise
+        except SqlError as error:
+            if isinstance(record, records.ImportActivated):  # The source has handed off.
+                raise UnavailableError(f"cannot activate copy {record.copy}: {error}") from None
+            raise
+
+    async def _close_superseded_copy(self, record: records.CopyFenced) -> None:
+        """The copy then stays closed, even if `record` is refused."""
+        copy = record.move.source_copy
+        self._superseded_copies.add(copy)
+        while self.ledger.state.get_role(copy) in records.FENCEABLE_ROLES:
+            fence = self._get_fence(record.move)
+            try:
+                with self._tasks.track_failures(f"fencing {copy}"):
+                    await fence.close_database()
+                    break
+            except SqlBusyError:
+                if await fence.login_block.is_effective():
+                    raise
+
+    async def _terminate_source_sessions(self, record: records.HandoffCommitted) -> None:
+        try:
+            await self._get_fence(record.move).terminate_sessions(HANDOFF_LOCK_TIMEOUT_SECONDS)
+        except SqlBusyError:
+            if not isinstance(record, records.CopyFenced):  # That needs no exclusive use.
+                raise
+        except SessionLostError as error:  # The record has not been written.
+            raise SqlBusyError(str(error)) from None
+
+    async def _discard_partial_import(self, copy: CopyId) -> None:
+        """A later round proves that the source never handed off. The deletion keeps the data."""
+        entry = self.ledger.state.copies.get(copy)
+        if entry and not entry.is_kept and await self.lifecycle.partial_imports.is_last_copy(copy):
+            with contextlib.suppress(records.AlreadyAppliedError):
+                await self.commit(records.ImportDiscarded(copy, source_aborted=True))
+
+    async def _commit_cutover(self, record: records.Record) -> bool:
+        """Commit a record of the write pause in one round trip, with the end of its sessions.
+
+        Return False for another record, if the new name is taken, if a session exits slowly, or if
+        a lock delays an activation.
+        """
+        if type(record) not in (records.HandoffCommitted, records.ImportActivated):
+            return False
+        try:
+            await self.committer.commit_record(record, self._build_cutover_effects)
+        except SqlError as error:
+            if error.sqlstate in (BLOCKED_SQLSTATE, _DUPLICATE_DATABASE_SQLSTATE):
+                return False
+            if isinstance(record, records.ImportActivated):
+                return False
+            raise
+        return True
+
+    async def _build_cutover_effects(self, record: records.Record) -> list[str]:
+        if isinstance(record, records.HandoffCommitted):
+            copy = record.move.source_copy
+            termination = self._build_termination(copy)
+            return await self._prepare_handoff(record, format_retired_name(copy), termination)
+        assert isinstance(record, records.ImportActivated)
+        copy = record.copy
+        if self.names.has_original_name(copy):
+            return await self._build_effects(record)
+        await self._close_import(copy)
+        self._rename = self.names.plan_rename(copy, self.names.get_original_name(copy))
+        return [
+            self._build_termination(copy),
+            f"SET LOCAL lock_timeout = {ACTIVATION_LOCK_TIMEOUT_MS}",
+            *build_rename_effects(self._rename, is_allowed=True, is_exclusive=True),
+        ]
+
+    def _build_termination(self, copy: CopyId) -> str:
+        fence = Fence(self.server, self.names.get_name(copy))
+        return fence.build_termination(TERMINATION_TIMEOUT_SECONDS)
+
+    async def _prepare_handoff(
+        self, record: records.HandoffCommitted, name: str, *preamble: str
+    ) -> list[str]:
+        """Return the statements that commit with `record`. `name` is that of the retired copy."""
+        self._rename = self.names.plan_rename(record.move.source_copy, name)
+        if isinstance(record, records.CopyFenced):
+            return build_rename_effects(self._rename, is_allowed=False)
+        access = self._access_exports.get(record.move.target_copy)
+        lock_timeout = f"SET LOCAL lock_timeout = '{HANDOFF_LOCK_TIMEOUT_SECONDS}s'"
+        check = build_property_check(name, self._property_digests.get(record.move.target_copy, ""))
+        await self._handoff_rename.commit_rename(self._rename, [*preamble, lock_timeout], check)
+        return [
+            lock_timeout,
+            check,
+            *self._rename.build_entry_statements(),
+            *(access.build_password_check() if access else []),
+        ]
+
+    async def _build_effects(self, record: records.Record) -> list[str]:
+        self._rename = None
+        match record:
+            case records.HandoffCommitted(move=MoveParameters(source_copy=copy)):
+                retired_name = await self.names.choose_retired_name(copy)
+                return await self._prepare_handoff(record, retired_name)
+            case records.ImportActivated(copy=copy) | records.CreationFinished(copy=copy):
+                await self._close_import(copy)
+                self._rename = await self.lifecycle.plan_activation(copy)
+            case records.CopyRevived(copy=copy, revived=revived):
+                await self._close_import(copy)
+                await self.lifecycle.partial_imports.check_revival(copy)
+                self._rename = await self.lifecycle.plan_activation(copy, revived)
+            case records.TenantDeleted(copy=copy):
+                # An operator may have restored the tenant's database under its name.
+                if self.ledger.state.get_role(copy) is CopyRole.ACTIVE:
+                    return [build_oid_update(copy)]
+            case (
+                records.ImportStarted(move=MoveParameters(target_copy=copy))
+                | records.CreationStarted(spec=InitialCopySpec(copy=copy))
+            ):
+                # Otherwise a rollback would drop a database that is not this copy.
+                await self.names.check_name_unused(format_database_name(copy))
+                await install_plpgsql(self.server)
+        return build_rename_effects(self._rename, is_allowed=True) if self._rename else []
+
+    async def _update_volatile_state(self, record: records.Record) -> None:
+        self._handoff_rename.pending = None
+        if rename := self._rename:
+            self.lifecycle.apply_rename(rename)
+            self.usage.reserved_databases.discard(rename.entry.name)
+        match record:
+            case records.HandoffCommitted(move=move):
+                self._end_cutover(move)
+            case (
+                records.ImportStarted(move=MoveParameters(target_copy=copy))
+                | records.CreationStarted(spec=InitialCopySpec(copy=copy))
+            ):
+                self._track_reservation(copy)
+                if isinstance(record, records.ImportStarted):
+                    self._import_context.unloaded_copies.add(copy)
+
+    def _track_reservation(self, copy: CopyId) -> None:
+        entry = self.ledger.state.copies[copy]
+        if entry.reservation is not None and not self.names.has_original_name(copy):
+            self.usage.reserved_databases.add(self.names.get_name(copy))
+
+    async def confirm_primary(self) -> None:
+        await self.committer.confirm_primary()
+
+    async def confirm_redundancy(self, copy: CopyId) -> None:
+        await self.standbys.confirm_redundancy()
+        with self._tasks.track_failures(f"confirming copy {copy}"):
+            await self.names.confirm_database(copy)
+        await self.confirm_primary()
+
+    def get_usage(self) -> Footprint:
+        return self.usage.get_usage()
+
+    def get_committed_position(self) -> LogPosition:
+        return self.store.position
+
+    def get_request_rate(self) -> float:
+        return self.usage.request_rate
+
+    def get_tenant_usage(self, copy: CopyId) -> TenantUsage:
+        return self.usage.get_tenant_usage(copy, self.names.get_name(copy))
+
+    async def scan_disks(self) -> list[DiskScan]:
+        async with self.committer.lock:
+            copies, problems = await scan_server(self.server, self.ledger.state, self.names)
+        return [DiskScan(self._member, self.usage.get_file_count(), copies, problems)]
+
+    async def list_unmanaged_databases(self) -> list[str]:
+        if self.ledger.state.conversion_started:  # The hook may have stopped or erased the server.
+            with self._tasks.track_failures("checking the server before its conversion hook"):
+                return await self.conversion_check.list_unmanaged_data()
+        # The server is being sealed. If its hook will erase copies, it also erases the templates.
+        if not any(entry.is_deferred for entry in self.ledger.state.copies.values()):
+            await self.templates.drop_idle_templates(idle_seconds=0)
+        return await list_unmanaged_data(self.server, self.names)
+
+    async def create_copy(self, spec: InitialCopySpec) -> None:
+        check_tenant_name(spec.copy)
+        if spec.adopted_database is None:
+            await self.lifecycle.create_database(spec)
+        else:
+            await self.lifecycle.adopt_database(spec.copy, spec.adopted_database)
+
+    async def delete_copy(self, entry: CopyEntry) -> None:
+        await self._close_import(entry.copy)
+        export = self.ledger.state.exports.get(entry.copy.tenant)
+        if export and export.move.source_copy == entry.copy:
+            await self.close_export(export.move)
+        name = self.names.get_name(entry.copy)
+        await self.lifecycle.delete_database(entry)
+        self.usage.reserved_databases.discard(name)
+
+    async def copy_until_caught_up(
+        self, move: MoveParameters, report_progress: ProgressCallback
+    ) -> None:
+        if move.target_copy in self._freezes.revoked_imports:
+            raise build_interruption_error(move.target_copy)
+        await self._get_fence(move).check_open()
+        access = self._access_exports.setdefault(
+            move.target_copy,
+            AccessExport(self.server, self._export_context.network, self.names, move),
+        )
+        database = self.names.get_name(move.source_copy)
+        if move.target_copy not in self._exports:
+            await install_plpgsql(self.server)
+            await read_property_digest(self.server, database)  # It refuses before the copy.
+            await access.send_changes()
+            footprint = await self.usage.measure_database(database)
+            original_name = self.names.get_original_name(move.source_copy)
+            rate = self.usage.compute_request_rate(database)
+            self.usage.assume_request_rate(database, rate)
+            self._exports[move.target_copy] = Export(
+                self._export_context,
+                self._export_gate,
+                move,
+                database,
+                footprint,
+                original_name,
+                rate,
+                lambda: self.lifecycle.drop_queue.is_running,
+            )
+        # A move that cannot cut over now must not suspend its servers' other moves.
+        export = self.ledger.state.find_export(move)
+        is_paused = export is not None and export.move.pause.is_paused
+        was_waiting = move.target_copy in self._waiting_exports
+        self._waiting_exports.add(move.target_copy)
+        suspends_work = not (is_paused or was_waiting)
+        await self._exports[move.target_copy].catch_up(report_progress, suspends_work)
+        await self.standbys.confirm_cutover(ServerClient(self._export_context.network), move.target)
+        await access.prepare_cutover(await self._export_context.poolers.prepare_cutover(move))
+        self._property_digests[move.target_copy] = await read_property_digest(self.server, database)
+        self._waiting_exports.discard(move.target_copy)
+        if was_waiting and not is_paused:
+            await self.copy_until_caught_up(move, report_progress)
+
+    async def freeze(self, move: MoveParameters) -> FreezePoint:
+        self._cutovers[move.source_copy] = asyncio.Event()
+        access = self._access_exports[move.target_copy]
+        point, _ = await gather_all(
+            [self._exports[move.target_copy].freeze(), access.send_changes()]
+        )
+        assert point is not None
+        await self._freezes.replicate_freeze(
+            move.source_copy, self.names.get_name(move.source_copy)
+        )
+        return point
+
+    async def unfreeze(self, move: MoveParameters) -> None:
+        if export := self._exports.get(move.target_copy):
+            await export.wait_for_fence()
+        is_active = self.ledger.state.get_role(move.source_copy) is CopyRole.ACTIVE
+        if is_active and move.source_copy not in self._superseded_copies:
+            await self._freezes.exclude_handoff(move)
+            self.unknown_handoffs.held.check_tenant(move.tenant)
+            await self._get_fence(move).unblock_writes()
+        self._end_cutover(move)
+
+    def _get_fence(self, move: MoveParameters) -> Fence:
+        return Fence(self.server, self.names.get_name(move.source_copy))
+
+    def _end_cutover(self, move: MoveParameters) -> None:
+        self._export_gate.end_cutover(move.target_copy)
+        if cutover := self._cutovers.pop(move.source_copy, None):
+            cutover.set()
+
+    async def close_export(self, move: MoveParameters) -> None:
+        await self._stop_export(move)
+        self._access_exports.pop(move.target_copy, None)
+        self._property_digests.pop(move.target_copy, None)
+        self._waiting_exports.discard(move.target_copy)
+        # A backend does not notice a closed connection while it runs a query.
+        database = self.names.get_name(move.source_copy)
+        await self.server.terminate_own_sessions(database)
+        if self.ledger.state.get_role(move.source_copy) is CopyRole.ACTIVE:
+            await clean_source_database(self.server, database)
+
+    async def _stop_export(self, move: MoveParameters) -> None:
+        if export := self._exports.get(move.target_copy):
+            await export.close()
+            self._exports.pop(move.target_copy, None)
+
+    def _require_import(self, copy: CopyId) -> None:
+        if self.ledger.state.get_role(copy) not in records.IMPORT_ROLES:
+            raise StaleEpochError(f"copy {copy} is not being imported")
+        if copy in self._interrupted_imports:
+            raise build_interruption_error(copy)
+
+    async def provide_access(self, request: ProvideAccess) -> None:
+        self._require_import(request.copy)
+        names = [*(role.name for role in request.access.roles.roles), *request.access.logins]
+        refuse_invalid_text(" ".join(names), "the name of one of the tenant's roles")
+        hba = HbaCheck(self.server, self._export_context.poolers, request.move)
+        access = AccessImport(self.server, self.names, self.lifecycle.roles, hba, request.copy)
+        await self._access_imports.setdefault(request.copy, access).provide_access(request.access)
+
+    async def apply_batch(self, request: ApplyBatch) -> list[str] | None:
+        copy = request.copy
+        self._require_import(copy)
+        if copy not in self._imports:
+            self._imports[copy] = Import(self._import_context, copy, request.transfer_id)
+        return await self._imports[copy].apply_batch(request)
+
+    async def verify_import(self, copy: CopyId, point: FreezePoint) -> None:
+        if copy not in self._imports:
+            raise build_interruption_error(copy)
+        self._imports[copy].check_freeze_point(point)
+        name_check = self.names.check_name_unused(self.names.get_original_name(copy))
+        await gather_all([self._access_imports[copy].verify_access(), name_check])
+
+    async def _close_import(self, copy: CopyId) -> None:
+        self._import_context.unloaded_copies.discard(copy)
+        if access := self._access_imports.pop(copy, None):
+            await access.close()
+        if copy in self._imports:
+            await self._imports[copy].close()
+            self._imports.pop(copy, None)

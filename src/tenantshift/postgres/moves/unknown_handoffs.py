@@ -1,0 +1,130 @@
+"""Keeps a moving tenant's database closed after a restart, because the disk may lack its handoff.
+
+The target must revoke the import of an open export, which also invalidates a token in transit.
+The catalog must know no other successor, because the disk may also lack the export.
+"""
+
+import asyncio
+import contextlib
+
+from tenantshift.concurrency.tasks import gather_all
+from tenantshift.handoff.held_copies import POLL_INTERVAL_SECONDS, HeldCopies, RequestCopyVerdict
+from tenantshift.handoff.ledger import LocalLedger
+from tenantshift.handoff.ledger_check import list_held_copies
+from tenantshift.handoff.problems import ProblemBoard
+from tenantshift.postgres.fencing.closed_databases import OLD_LEDGER
+from tenantshift.postgres.fencing.login_block import LoginBlock
+from tenantshift.postgres.fencing.write_fence import Fence
+from tenantshift.postgres.moves.asynchronous_handoff import AsynchronousFreezes
+from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlBusyError
+from tenantshift.postgres.state.names import DatabaseNames
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.types import CopyId, CopyRole, MoveParameters
+
+_TABLE = "tenantshift.held_copies"
+
+
+class UnknownHandoffs:
+    def __init__(
+        self,
+        server: PostgresServer,
+        ledger: LocalLedger,
+        names: DatabaseNames,
+        freezes: AsynchronousFreezes,
+        problems: ProblemBoard,
+    ) -> None:
+        self._server = server
+        self._ledger = ledger
+        self._names = names
+        self._freezes = freezes
+        self._problems = problems
+        self.held = HeldCopies(problems)
+
+    async def start(self) -> None:
+        """Continue the holds of earlier generations."""
+        await self._server.execute(
+            f"CREATE TABLE IF NOT EXISTS {_TABLE} (tenant text NOT NULL, epoch bigint NOT NULL)"
+        )
+        copies = [CopyId(*row) for row in await self._server.fetch_rows(f"TABLE {_TABLE}")]
+        self.held.set_copies(copies)
+        self._freezes.inherited.update(c for c in copies if c.tenant in self._ledger.state.exports)
+
+    async def hold_copies(self, undecided: list[CopyId]) -> None:
+        """Hold `undecided`, and the copy of each export whose import is not revoked now."""
+        exports = self._ledger.state.exports.values()
+        moves = [export.move for export in exports if export.abort_reason is None]
+        self._freezes.inherited.update(move.source_copy for move in moves)
+        await gather_all(self._try_revocation(m) for m in moves if m.source_copy not in undecided)
+        copies = {*self.held.list_copies(), *undecided, *self._freezes.inherited}
+        await self._store_copies(list(filter(self._is_active, copies)))
+
+    async def _try_revocation(self, move: MoveParameters) -> None:
+        with contextlib.suppress(TenantshiftError):  # The export's job repeats it.
+            await self._freezes.exclude_handoff(move)
+
+    async def close_databases(self) -> None:
+        """Call this before `admit_clients`. A database that its operator has closed stays so."""
+        for copy in filter(self._is_active, self.held.list_copies()):
+            name = self._names.get_name(copy)
+            fence = Fence(self._server, name)
+            block = fence.login_block
+            async with self._server.borrow_session() as session:
+                is_quarantined = await OLD_LEDGER.has_database(session, name)
+            if is_quarantined or not (await fence.is_blocked() or await block.is_effective()):
+                try:
+                    await fence.close_database()
+                except SqlBusyError:
+                    if not await block.is_effective():
+                        raise
+            if is_quarantined:
+                await self._server.execute(OLD_LEDGER.build_removal(name))
+            if not await block.has_terminated_sessions():
+                with contextlib.suppress(SqlBusyError):  # A paused backend exits once it resumes.
+                    await fence.terminate_sessions()
+                    await block.record_termination()
+
+    async def release_copies(self, request_verdict: RequestCopyVerdict) -> None:
+        """The export's job or the move's workflow fences a copy that was handed off."""
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        await self._report_hba_rules()
+        if not (copies := self.held.list_copies()):
+            return
+        verdict = await self.held.fetch_verdict(self._ledger.state, request_verdict)
+        inherited = self._freezes.inherited
+        if not verdict.may_lack_moves:
+            inherited.difference_update(move.source_copy for move in verdict.aborted)
+        unconfirmed = {*list_held_copies(self._ledger.state, verdict, copies), *inherited}
+        for copy in filter(self._is_active, copies):
+            # An export's job ends its own freeze.
+            if copy not in unconfirmed and copy.tenant not in self._ledger.state.exports:
+                await Fence(self._server, self._names.get_name(copy)).unblock_writes()
+        await self._store_copies([c for c in copies if c in unconfirmed and self._is_active(c)])
+
+    async def _report_hba_rules(self) -> None:
+        problems = [
+            Problem(
+                kind="database_locked",
+                message=f"pg_hba.conf rejects the clients of tenant {copy.tenant}, because a "
+                "prepared transaction kept the agent from closing its database",
+                next_step="resolve the prepared transaction, or start the target of the "
+                "tenant's move if it is down",
+                subject=copy.tenant,
+            )
+            for copy in self.held.list_copies()
+            if await LoginBlock(self._server, self._names.get_name(copy)).has_hba_rule()
+        ]
+        self._problems.set_problems("hba rules", problems)
+
+    def _is_active(self, copy: CopyId) -> bool:
+        return self._ledger.state.get_role(copy) is CopyRole.ACTIVE
+
+    async def _store_copies(self, copies: list[CopyId]) -> None:
+        if copies != self.held.list_copies():
+            rows = (f"({quote_literal(copy.tenant)}, {copy.epoch})" for copy in copies)
+            await self._server.execute(
+                f"DELETE FROM {_TABLE}", *(f"INSERT INTO {_TABLE} VALUES {row}" for row in rows)
+            )
+            self.held.set_copies(copies)

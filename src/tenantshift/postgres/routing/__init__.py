@@ -1,0 +1,1 @@
+"""Tells routers where each database is, and who may log in."""

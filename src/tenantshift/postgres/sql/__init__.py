@@ -1,0 +1,1 @@
+"""Sessions, hosts, quoting and other access to a PostgreSQL server."""

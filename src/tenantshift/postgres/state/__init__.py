@@ -1,0 +1,1 @@
+"""The agent's stored state: the ledger, its migrations and the names of copies."""

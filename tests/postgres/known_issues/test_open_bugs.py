@@ -1,0 +1,158 @@
+"""Known bugs of the agents. See the known issues in README.md."""
+
+import contextlib
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from tenantshift.pgbouncer.instance.program import find_pgbouncer
+from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.verification.polling import wait_until
+from tests.postgres.instance import test_torn_wal
+from tests.postgres.operations.test_reinstallation import create_unlogged_row
+from tests.postgres.pgbouncer.test_cancellation import cancel_unreplicated_commit, open_client
+from tests.postgres.pgbouncer.test_pooled_clients import count_notes, create_tenant, send_batches
+from tests.postgres.support.connections import (
+    connect_to_server,
+    connect_to_tenant,
+    create_postgres_cluster,
+    fetch_value,
+    get_primary_instance,
+    get_standby_agent,
+)
+from tests.postgres.support.replicated_server import (
+    COUNT_QUERY,
+    create_server,
+    execute_when_available,
+)
+
+
+@pytest.mark.xfail(reason="docs 17", strict=True, raises=AssertionError)
+def test_ddl_does_not_exceed_the_file_budget(create_cluster):
+    file_budget = 2500
+    cluster = create_postgres_cluster(
+        create_cluster, 1, {"file_budget": file_budget}, app_server_count=0
+    )
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    with connect_to_tenant(cluster, tenant) as connection, contextlib.suppress(psycopg.Error):
+        for batch in range(20):
+            connection.execute("".join(f"CREATE TABLE t{batch}_{n} ();" for n in range(100)))
+    directory = get_primary_instance(cluster, "db-0").data_directory
+    assert len(list(directory.glob("pgdata/base/*/*"))) <= file_budget
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="cutover-4", raises=AssertionError)
+def test_tenant_with_steady_two_phase_commits_moves(create_cluster):
+    postgres = {"parameters": {"max_prepared_transactions": "16"}}
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, postgres=postgres)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    stopped, identifiers = threading.Event(), itertools.count()
+
+    def run_client(connection):
+        with connection:
+            while not stopped.wait(0.02):
+                identifier = next(identifiers)
+                connection.execute(f"BEGIN; PREPARE TRANSACTION '{identifier}'")
+                stopped.wait(0.02)
+                connection.execute(f"COMMIT PREPARED '{identifier}'")
+
+    with ThreadPoolExecutor(8) as executor:
+        try:
+            for _ in range(8):
+                executor.submit(run_client, connect_to_tenant(cluster, tenant))
+            assert cluster.run_command("move", tenant, "--to=db-1").returncode == 0
+        finally:
+            stopped.set()
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="pgfault-11: a standby has no unlogged rows", raises=AssertionError)
+def test_rolling_restart_keeps_unlogged_tables(create_cluster):
+    cluster = create_server(create_cluster, 2)
+    tenant = create_unlogged_row(cluster)
+    cluster.run_json("restart", "db-0-postgres-0", "db-0-postgres-1")
+    assert execute_when_available(cluster, tenant, COUNT_QUERY) == 1
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="import-name-taken", raises=AssertionError)
+def test_tenant_keeps_its_name_if_the_target_gets_a_namesake_during_the_handoff(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    get_standby_agent(cluster, "db-0").kill()
+    step = "server.after_handoff_committed"
+    with (
+        cluster.pause_operation_at(step, "move", tenant, "--to=db-1") as move,
+        connect_to_server(cluster, "db-1") as connection,
+        contextlib.suppress(psycopg.errors.DuplicateDatabase),
+    ):
+        connection.execute(f'CREATE DATABASE "{tenant}"')
+    move.assert_ends_in("succeeded")
+    with connect_to_tenant(cluster, tenant) as client:
+        assert fetch_value(client, "SELECT current_database()") == tenant
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="cancelled-commits", raises=AssertionError)
+def test_commit_that_starts_as_its_cancel_request_is_delivered_stays_invisible(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 2}, app_server_count=0)
+    with (
+        open_client(cluster) as (client, wait_for_event),
+        ThreadPoolExecutor(1) as executor,
+        cancel_unreplicated_commit(
+            cluster, executor, client, wait_for_event, "SELECT", "INSERT INTO note VALUES (1)"
+        ),
+        connect_to_server(cluster, "db-0", client.info.dbname) as reader,
+    ):
+        row_count = fetch_value(reader, "SELECT count(*) FROM note")
+    assert row_count == 0
+
+
+@pytest.mark.extended
+def test_cutover_does_not_commit_half_of_a_pipelined_batch(create_cluster, request):
+    is_affected = find_pgbouncer().version < (1, 21)
+    request.applymarker(pytest.mark.xfail(is_affected, reason="session-2", raises=AssertionError))
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
+    tenant, agent_log = create_tenant(cluster), cluster.get_primary("db-0").log_file
+    statement = b"INSERT INTO note DEFAULT VALUES"
+    with contextlib.closing(connect_to_tenant(cluster, tenant)) as client:
+        pgconn = client.pgconn
+        with cluster.pause_operation_at(
+            "server.before_freeze", "move", tenant, "--to=db-1"
+        ) as move:
+            send_batches(client, "SELECT pg_sleep(0.5)")
+            pgconn.send_query_params(statement, None)
+            pgconn.flush()
+            for _ in range(3):  # the rows, their end, and the reply to Sync
+                pgconn.get_result()
+            retry_count = agent_log.read_text().count("export_retrying")
+        wait_until(
+            lambda: (
+                cluster.get_tenants()[tenant]["server"] == "db-1"
+                or agent_log.read_text().count("export_retrying") > retry_count
+            ),
+            "the cutover ends or gives up",
+        )
+        pgconn.send_query_params(statement, None)
+        pgconn.pipeline_sync()
+        move.assert_ends_in("succeeded")
+        wait_until(lambda: count_notes(cluster, tenant), "the batch commits")
+    assert count_notes(cluster, tenant) == 2
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="audit-1", raises=AssertionError)
+def test_torn_write_after_a_page_aligned_flush_loses_no_commit(create_cluster, monkeypatch):
+    store_flush_position = DataFiles.store_flush_position
+    monkeypatch.setattr(
+        DataFiles,
+        "store_flush_position",
+        lambda files, timeline, lsn: store_flush_position(files, timeline, lsn - lsn % 8192),
+    )
+    test_torn_wal.test_primary_with_a_torn_write_supplies_the_commit_that_a_bad_disk_lost(
+        create_cluster, "old"
+    )
