@@ -1,4 +1,4 @@
-"""Open bugs of logins, and of locks on a tenant's grants. The README lists them as known issues."""
+"""Open bugs of logins, and of locks on a tenant's grants. See docs/known-issues.md."""
 
 import socket
 import struct

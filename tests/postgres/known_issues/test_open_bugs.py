@@ -1,4 +1,4 @@
-"""Known bugs of the agents. See the known issues in README.md."""
+"""Known bugs of the agents. See docs/known-issues.md."""
 
 import contextlib
 import itertools

@@ -1,4 +1,4 @@
-"""Known outages of PostgreSQL tenants and their moves. See the known issues in README.md."""
+"""Known outages of PostgreSQL tenants and their moves. See docs/known-issues.md."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""Known bugs of the copy of a schema. See the known issues in README.md."""
+"""Known bugs of the copy of a schema. See docs/known-issues.md."""
 
 from contextlib import suppress
 

@@ -1,4 +1,4 @@
-"""Known bugs of the recovery. See the known issues in README.md."""
+"""Known bugs of the recovery. See docs/known-issues.md."""
 
 import asyncio
 

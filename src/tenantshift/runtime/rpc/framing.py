@@ -15,7 +15,7 @@ from xxhash import xxh3_64_intdigest
 
 from tenantshift.protocol.errors import InvalidRequestError
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 MAX_FRAME_BYTES = 64 << 20
 CONNECTION_REQUEST_ID = 0
 """The ID of `Hello`, and of errors that end the connection."""
