@@ -17,6 +17,7 @@
 - [A server that returns with old state](old-disks.md)
 - [Reaching etcd: JSON gateway or gRPC](etcd-client.md)
 - [Restarting etcd members safely](etcd-membership.md)
+- [Detecting the restore of an existing etcd cluster](existing-etcd.md)
 - [Bottlenecks on the way to the whole fleet](fleet-scale.md)
 - [Connections in a large region](connections.md)
 - [Overload](overload.md)

@@ -15,3 +15,5 @@ compaction retention starts a new boot needlessly. The test imitates the restore
 compaction; `etcdutl` was not run.
 
 **Test.** `tests/faults/test_existing_etcd.py`: `test_restore_with_a_higher_revision_ends_the_boot`.
+
+**Outcome.** The read inside a commit made a cluster's members diverge, and was [replaced](../../design/existing-etcd.md).
