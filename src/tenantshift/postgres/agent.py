@@ -12,8 +12,10 @@ from typing import Any
 
 import structlog
 
+from tenantshift.concurrency.periodic import PeriodicTask
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.handoff.administration import RunHook
+from tenantshift.handoff.held_copies import POLL_INTERVAL_SECONDS
 from tenantshift.handoff.ledger_check import (
     check_ledger,
     list_held_copies,
@@ -36,14 +38,9 @@ from tenantshift.postgres.failover.stale_primary import PrimaryCheck, check_prim
 from tenantshift.postgres.failover.superseded_primary import list_rival_primaries
 from tenantshift.postgres.fencing.closed_databases import admit_clients, close_old_disk
 from tenantshift.postgres.generation import REQUEST_ROUTES, AgentPrimary
-from tenantshift.postgres.monitors.blocked_drops import report_blocked_drops
 from tenantshift.postgres.monitors.etcd import PatroniEtcdMonitor
 from tenantshift.postgres.monitors.facts import collect_facts
-from tenantshift.postgres.monitors.lost_clients import terminate_lost_clients
-from tenantshift.postgres.monitors.patroni import PatroniMonitor
-from tenantshift.postgres.monitors.postmaster import monitor_postmaster
 from tenantshift.postgres.moves.driver import PostgresDriver
-from tenantshift.postgres.moves.import_names import restore_original_names
 from tenantshift.postgres.sql.hosts import (
     PrimaryHost,
     build_connection_parameters,
@@ -453,21 +450,26 @@ class Agent:
         self._control_plane.report_change()
         problems = self._service.problems
         etcd = PatroniEtcdMonitor(self._network, self._settings.etcd_addresses, problems)
-        await primary.run_actions(
-            {
-                "checking Patroni": PatroniMonitor(host, problems).monitor_instances,
-                "checking Patroni's etcd": etcd.monitor_members,
-                "applying the assignment": partial(self._follow_assignment, primary),
-                "restoring database names": partial(restore_original_names, driver, problems),
-                "asking the catalog about undecided handoffs": partial(
-                    driver.unknown_handoffs.release_copies,
-                    partial(self._request_repeated_verdict, driver, incarnation),
+        release_copies = partial(
+            driver.unknown_handoffs.release_copies,
+            partial(self._request_repeated_verdict, driver, incarnation),
+        )
+        await primary.run_tasks(
+            [
+                PeriodicTask("checking Patroni's etcd", 3, etcd.monitor_members),
+                PeriodicTask(
+                    "applying the assignment",
+                    ASSIGNMENT_INTERVAL_SECONDS,
+                    partial(self._follow_assignment, primary),
+                    runs_at_start=True,
+                    wakeup=self._assignment_wakeup,
                 ),
-                "checking the postmaster": partial(monitor_postmaster, server, problems),
-                "finding blocked drops": partial(report_blocked_drops, server, problems),
-                "ending lost clients' transactions": partial(terminate_lost_clients, server),
-                "watching the converted server": driver.conversion_check.monitor_return,
-            }
+                PeriodicTask(
+                    "asking the catalog about undecided handoffs",
+                    POLL_INTERVAL_SECONDS,
+                    release_copies,
+                ),
+            ]
         )
 
     async def _check_ledger(self, driver: PostgresDriver, incarnation: int) -> None:
@@ -532,7 +534,6 @@ class Agent:
                 self._step_down()
                 raise NotPrimaryError(f"generation={log_end.generation} was superseded") from None
         await primary.apply_assignment(assignment)
-        await self._assignment_wakeup.wait(ASSIGNMENT_INTERVAL_SECONDS)
 
     def _step_down(self) -> None:
         if self._primary:

@@ -1,19 +1,26 @@
 """What an agent runs while it is the primary in one generation."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import replace
 from functools import partial
 from typing import Any
 
+from tenantshift.concurrency.periodic import PeriodicTask, run_periodic_tasks
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.access.commands import RoleCommands
 from tenantshift.postgres.access.transfer import ProvideAccess
 from tenantshift.postgres.failover.promotion_delay import PromotionDelayMonitor
 from tenantshift.postgres.failover.stale_primary import monitor_absent_standbys
+from tenantshift.postgres.monitors.blocked_drops import report_blocked_drops
+from tenantshift.postgres.monitors.lost_clients import terminate_lost_clients
 from tenantshift.postgres.monitors.passwords import PasswordMonitor
+from tenantshift.postgres.monitors.patroni import PatroniMonitor
+from tenantshift.postgres.monitors.postmaster import PostmasterMonitor
 from tenantshift.postgres.monitors.preflight import Preflight
-from tenantshift.postgres.monitors.resources import ResourceMonitor
+from tenantshift.postgres.monitors.resources import STANDBY_INTERVAL_SECONDS, ResourceMonitor
 from tenantshift.postgres.moves.driver import PostgresDriver
+from tenantshift.postgres.moves.import_names import restore_original_names
 from tenantshift.postgres.routing.cancellation import CancellationConfirmer
 from tenantshift.postgres.routing.directory import Directory
 from tenantshift.postgres.schema.relation_oids import FormerOidMonitor
@@ -24,18 +31,6 @@ from tenantshift.protocol import poolers, postgres, preflight, role_lookup
 from tenantshift.protocol.cancellation import ConfirmCancellation
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.membership import ServerAssignment
-
-MAINTENANCE_INTERVAL_SECONDS = 1.0
-
-Action = Callable[[], Awaitable[None]]
-
-
-def _add_delay(action: Action) -> Action:
-    async def run_after_delay() -> None:
-        await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
-        await action()
-
-    return run_after_delay
 
 
 class AgentPrimary:
@@ -64,45 +59,72 @@ class AgentPrimary:
         self._service = service
         self._stored_assignment: ServerAssignment | None = None
 
-    async def run_actions(self, other_actions: Mapping[str, Action]) -> None:
-        """Repeat the monitors, the maintenance and `other_actions` until the generation ends."""
-        driver = self.driver
-        passwords = PasswordMonitor(driver.server, driver.get_passwords, self._service.problems)
-        actions: dict[str, Action] = {
-            "maintaining roles": _add_delay(driver.lifecycle.roles.run_maintenance),
-            "checking passwords": passwords.monitor_passwords,
-            "installing plpgsql": _add_delay(partial(install_plpgsql, driver.server)),
-            "measuring databases": _add_delay(driver.refresh_usage),
-            "dropping idle templates": _add_delay(driver.templates.drop_idle_templates),
-            "skipping former OIDs": _add_delay(FormerOidMonitor(driver.server).advance_counter),
-            "measuring the primary's resources": self.resources.monitor_primary,
-            "measuring the standbys' disks": self.resources.monitor_standbys,
-            "counting standbys": driver.standbys.monitor_count,
-            "advancing the ledger's position": driver.committer.cover_tenant_commits,
-            "checking the promotion delay": self.promotion_delay.monitor_instances,
-            "comparing absent standbys": partial(
-                monitor_absent_standbys, driver.server, self._host, driver.standbys
-            ),
-            **other_actions,
-        }
-        repeat_action = self._service.problems.tasks.repeat_action
+    async def run_tasks(self, agent_tasks: Iterable[PeriodicTask]) -> None:
+        """Run this generation's periodic tasks and `agent_tasks` until the generation ends."""
         tasks = [
-            asyncio.create_task(repeat_action(description, partial(self._run_action, action)))
-            for description, action in actions.items()
+            replace(task, run_once=partial(self._run_task, task))
+            for task in (*self._list_tasks(), *agent_tasks)
         ]
+        scheduler = asyncio.create_task(run_periodic_tasks(self._service.problems.tasks, tasks))
         try:
-            await asyncio.gather(driver.committer.confirm_periodically(), *tasks)
+            await asyncio.gather(self.driver.committer.confirm_periodically(), scheduler)
         finally:
-            for task in tasks:
-                task.cancel()
+            scheduler.cancel()
 
-    async def _run_action(self, action: Action) -> None:
+    def _list_tasks(self) -> list[PeriodicTask]:
+        driver, host, problems = self.driver, self._host, self._service.problems
+        server, resources = driver.server, self.resources
+        passwords = PasswordMonitor(server, driver.get_passwords, problems)
+        postmaster = PostmasterMonitor(server, problems)
+        delays = self.promotion_delay
+        compare_standbys = partial(monitor_absent_standbys, server, host, driver.standbys)
+        restore_names = partial(restore_original_names, driver, problems)
+        terminate_clients = partial(terminate_lost_clients, server)
+        return [
+            PeriodicTask("counting standbys", 0.5, driver.standbys.refresh_count),
+            PeriodicTask(
+                "advancing the ledger's position", 0.5, driver.committer.cover_tenant_commits
+            ),
+            PeriodicTask(
+                "measuring the primary's resources",
+                0.5,
+                resources.monitor_primary,
+                runs_at_start=True,
+            ),
+            PeriodicTask("measuring databases", 1, driver.refresh_usage),
+            PeriodicTask("maintaining roles", 1, driver.lifecycle.roles.run_maintenance),
+            PeriodicTask("installing plpgsql", 1, partial(install_plpgsql, server)),
+            PeriodicTask("dropping idle templates", 1, driver.templates.drop_idle_templates),
+            PeriodicTask("skipping former OIDs", 1, FormerOidMonitor(server).advance_counter),
+            PeriodicTask("restoring database names", 1, restore_names),
+            PeriodicTask(
+                "watching the converted server", 1, driver.conversion_check.monitor_return
+            ),
+            PeriodicTask("checking passwords", 2, passwords.monitor_passwords, runs_at_start=True),
+            PeriodicTask(
+                "checking the promotion delay", 2, delays.monitor_instances, runs_at_start=True
+            ),
+            PeriodicTask("comparing absent standbys", 2, compare_standbys),
+            PeriodicTask("checking the postmaster", 2, postmaster.check_postmaster),
+            PeriodicTask(
+                "finding blocked drops", 2, partial(report_blocked_drops, server, problems)
+            ),
+            PeriodicTask("ending lost clients' transactions", 3, terminate_clients),
+            PeriodicTask("checking Patroni", 6, PatroniMonitor(host, problems).monitor_instances),
+            PeriodicTask(
+                "measuring the standbys' disks",
+                STANDBY_INTERVAL_SECONDS,
+                resources.monitor_standbys,
+                runs_at_start=True,
+            ),
+        ]
+
+    async def _run_task(self, task: PeriodicTask) -> None:
         try:
-            await action()
+            await task.run_once()
         except TenantshiftError:
             if not self.driver.ledger.state.conversion_started:  # Its hook may stop the server.
                 raise
-            await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
 
     async def confirm_standbys(self, request: postgres.ConfirmStandbys) -> None:
         await self.driver.standbys.confirm_redundancy()

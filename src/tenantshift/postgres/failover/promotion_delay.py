@@ -25,7 +25,6 @@ from tenantshift.protocol.problems import Problem
 
 SETTING = "recovery_end_command"
 DELAY_COMMAND = f"sleep {PRIMARY_LEASE_SECONDS}"
-CHECK_INTERVAL_SECONDS = 2.0
 INSTANCE_TIMEOUT_SECONDS = 5.0
 RELOAD_POLL_COUNT = 20
 RELOAD_POLL_SECONDS = 0.05
@@ -78,7 +77,6 @@ class PromotionDelayMonitor:
         )
         self._problems.set_problems("lease_role", [problem] if error else [])
         await self._check_instances()
-        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
     async def _check_instances(self) -> None:
         problems = []

@@ -40,7 +40,6 @@ from tenantshift.protocol.errors import RefusedError
 STANDBY_TIMEOUT_SECONDS = 8.0
 CHECK_TIMEOUT_SECONDS = 2 * STANDBY_TIMEOUT_SECONDS
 """The standbys are compared concurrently."""
-MONITOR_INTERVAL_SECONDS = 2.0
 POLL_INTERVAL_SECONDS = 0.25
 
 _TABLE = "tenantshift.checked_primary"
@@ -302,7 +301,6 @@ async def monitor_absent_standbys(
     server: PostgresServer, host: PrimaryHost, standbys: StandbyMonitor
 ) -> None:
     """End the generation if a standby returns that is ahead. Such a standby cannot stream."""
-    await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
     if standbys.streaming_count < len(host.other_hosts) and not server.is_restart_expected():
         try:
             async with server.borrow_session() as session:

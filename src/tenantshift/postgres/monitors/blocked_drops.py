@@ -1,13 +1,10 @@
 """Reports a DROP DATABASE that waits without an error, until every process has closed its files."""
 
-import asyncio
-
 from tenantshift.concurrency.supervision import TASK_FAILING
 from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.protocol.problems import Problem
 
-CHECK_INTERVAL_SECONDS = 2.0
 MIN_REPORTED_SECONDS = 10
 
 _WAITING_DROPS_QUERY = f"""
@@ -18,7 +15,6 @@ WHERE wait_event = 'ProcSignalBarrier' AND application_name = current_setting('a
 
 
 async def report_blocked_drops(server: PostgresServer, problems: ProblemBoard) -> None:
-    await asyncio.sleep(CHECK_INTERVAL_SECONDS)
     found = [
         Problem(
             kind=TASK_FAILING,

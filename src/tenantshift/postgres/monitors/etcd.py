@@ -1,6 +1,5 @@
 """Reports the members of a server's own etcd that do not serve. The others hide their failure."""
 
-import asyncio
 from collections.abc import Mapping
 
 from tenantshift.catalog.etcd.rules import GetEtcdMemberStatus, MemberState
@@ -10,7 +9,6 @@ from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.problems import Problem
 
-PROBE_INTERVAL_SECONDS = 3.0
 PROBE_TIMEOUT_SECONDS = 2.0
 
 
@@ -27,7 +25,6 @@ class PatroniEtcdMonitor:
 
     async def monitor_members(self) -> None:
         """Report a member after two failed probes in a row, so that an election is no problem."""
-        await asyncio.sleep(PROBE_INTERVAL_SECONDS)
         problems = list(filter(None, await gather_all(map(self._probe_member, self._addresses))))
         repeated = [problem for problem in problems if problem.subject in self._failed_names]
         self._failed_names = {problem.subject for problem in problems}

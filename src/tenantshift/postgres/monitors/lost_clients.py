@@ -13,7 +13,6 @@ import structlog
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlError
 
-CHECK_INTERVAL_SECONDS = 3.0
 RETRY_INTERVAL_SECONDS = 300.0
 MIN_RETRANSMISSION_COUNT = 7
 """Linux doubles its timeout from at least 0.2 s, so that many take 25 s or more."""
@@ -45,7 +44,6 @@ def _parse_address(text: str) -> bytes:
 
 
 async def terminate_lost_clients(server: PostgresServer) -> None:
-    await asyncio.sleep(CHECK_INTERVAL_SECONDS)
     pids = {
         (ipaddress.ip_address(host).packed, port): pid
         for host, port, pid in await server.fetch_rows(_TRANSACTIONS_QUERY)

@@ -11,8 +11,6 @@ from tenantshift.protocol.password_hashes import is_hash_of_password
 from tenantshift.protocol.postgres import OWNER_ROLE, SUPERUSER_ROLE, Finding, format_password_key
 from tenantshift.protocol.problems import Problem
 
-CHECK_INTERVAL_SECONDS = 2.0
-
 _AGENT_VERIFIER_QUERY = "SELECT coalesce(rolpassword, '') FROM pg_authid WHERE rolname = user"
 _OWNER_VERIFIER_QUERY = f"""
 SELECT rolpassword FROM pg_authid r WHERE rolname = '{OWNER_ROLE}' AND rolpassword IS NOT NULL
@@ -63,7 +61,6 @@ class PasswordMonitor:
             Problem(kind=TASK_FAILING, message=f.problem, next_step=f.fix) for f in findings
         )
         self._problems.set_problems("passwords", problems)
-        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
     async def _check_agent_login(self) -> list[Finding]:
         """Log in after each change of the hash, because pg_hba.conf may not require a password."""

@@ -1,6 +1,5 @@
 """Reports an instance that runs without its Patroni. It serves, but takes part in no failover."""
 
-import asyncio
 import contextlib
 from collections.abc import Mapping
 from typing import Any
@@ -12,7 +11,6 @@ from tenantshift.postgres.sql.session import SessionLostError
 from tenantshift.postgres.sql.settings_check import read_settings_manager
 from tenantshift.protocol.problems import Problem
 
-PROBE_INTERVAL_SECONDS = 6.0
 PROBE_TIMEOUT_SECONDS = 5.0
 
 
@@ -24,7 +22,6 @@ class PatroniMonitor:
 
     async def monitor_instances(self) -> None:
         """Report an instance after two probes in a row, so that a restart is no problem."""
-        await asyncio.sleep(PROBE_INTERVAL_SECONDS)
         if len(self._instances) == 1:
             return
         results = await gather_all(map(_lacks_patroni, self._instances.values()))

@@ -3,7 +3,6 @@
 An adopted server has no supervisor to detect that. A login probe would also fail on a busy host.
 """
 
-import asyncio
 import contextlib
 
 from tenantshift.concurrency.supervision import TASK_FAILING
@@ -13,7 +12,6 @@ from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.protocol.problems import Problem
 
-SAMPLE_INTERVAL_SECONDS = 2.0
 MIN_SAMPLE_COUNT = 3
 
 _FILE_QUERY = "SELECT coalesce(pg_read_binary_file(%s, 0, 8192, true), '')"
@@ -35,15 +33,19 @@ async def _read_fault(session: SqlSession) -> PostmasterFault | None:
     return None
 
 
-async def monitor_postmaster(server: PostgresServer, problems: ProblemBoard) -> None:
-    """Report a fault after `MIN_SAMPLE_COUNT` consecutive samples, and clear it after one."""
-    for _ in range(MIN_SAMPLE_COUNT):
-        await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
-        async with server.borrow_session() as session:
+class PostmasterMonitor:
+    def __init__(self, server: PostgresServer, problems: ProblemBoard) -> None:
+        self._server = server
+        self._problems = problems
+        self._fault_count = 0
+
+    async def check_postmaster(self) -> None:
+        """Report a fault after `MIN_SAMPLE_COUNT` consecutive samples, and clear it after one."""
+        async with self._server.borrow_session() as session:
             fault = await _read_fault(session)
-        if fault is None:
-            problems.set_problems("postmaster", [])
-            return
-        message = f"{fault}, so logins fail"
-        problem = Problem(kind=TASK_FAILING, message=message, next_step=_NEXT_STEPS[fault])
-    problems.set_problems("postmaster", [problem])
+        self._fault_count = self._fault_count + 1 if fault else 0
+        problems = []
+        if fault and self._fault_count >= MIN_SAMPLE_COUNT:
+            message = f"{fault}, so logins fail"
+            problems = [Problem(kind=TASK_FAILING, message=message, next_step=_NEXT_STEPS[fault])]
+        self._problems.set_problems("postmaster", problems)

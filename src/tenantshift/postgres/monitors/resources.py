@@ -30,7 +30,6 @@ from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import CopyRole
 
-IMPORTING_INTERVAL_SECONDS = 0.5
 IDLE_INTERVAL_SECONDS = 3.0
 STANDBY_INTERVAL_SECONDS = 10.0
 CONNECTION_SLACK_FRACTION = 0.1
@@ -74,6 +73,7 @@ class ResourceMonitor:
         get_connection_parameters: Callable[[], Mapping[str, Any]],
     ) -> None:
         self._driver = driver
+        self._idle_due_time = 0.0
         self._problems = problems
         self._get_connection_parameters = get_connection_parameters
         self._primary: _Measurement | None = None
@@ -110,15 +110,14 @@ class ResourceMonitor:
         self._problems.set_problems("resources", [*self._list_problems(), *missing_problems])
 
     async def monitor_primary(self) -> None:
-        """Measure once, and then wait, but only briefly while a copy is being stored."""
-        await self._measure_primary()
-        for _ in range(round(IDLE_INTERVAL_SECONDS / IMPORTING_INTERVAL_SECONDS)):
-            await asyncio.sleep(IMPORTING_INTERVAL_SECONDS)
-            if self._driver.ledger.state.reserved_copy_count:
-                break
+        """Measure at each call while a copy is being stored, and otherwise less often."""
+        loop = asyncio.get_running_loop()
+        if self._driver.ledger.state.reserved_copy_count or loop.time() >= self._idle_due_time:
+            await self._measure_primary()
+            self._idle_due_time = loop.time() + IDLE_INTERVAL_SECONDS
 
     async def monitor_standbys(self) -> None:
-        """Measure each standby that answers, and then wait. An import is stored on them too."""
+        """Measure each standby that answers. An import is stored on them too."""
         server = self._driver.server
         parameters = {**self._get_connection_parameters(), "target_session_attrs": "standby"}
         with contextlib.suppress(psycopg.Error):
@@ -132,7 +131,6 @@ class ResourceMonitor:
             self._standbys = list(
                 filter(None, await gather_all(map(self._measure_standby, others)))
             )
-        await asyncio.sleep(STANDBY_INTERVAL_SECONDS)
 
     async def _measure_standby(self, parameters: Mapping[str, Any]) -> _Measurement | None:
         usage_bytes = self._driver.get_usage().size_bytes

@@ -29,7 +29,6 @@ from tenantshift.protocol.membership import ServerAssignment
 
 CONFIRMATION_INTERVAL_SECONDS = 0.25
 CONFIRMATION_TIMEOUT_SECONDS = 5.0
-POSITION_INTERVAL_SECONDS = 0.5
 
 _ENDED_TRANSACTIONS_QUERY = """
 SELECT pg_snapshot_xmax(s)::text::int8 - (SELECT count(*) FROM pg_snapshot_xip(s))
@@ -72,7 +71,6 @@ class LedgerCommitter:
 
     async def cover_tenant_commits(self) -> None:
         """Advance the reported position after any write, so that a disk without it is refused."""
-        await asyncio.sleep(POSITION_INTERVAL_SECONDS)
         if self._ledger.state.conversion_started:
             return
         async with self._server.borrow_session() as session:

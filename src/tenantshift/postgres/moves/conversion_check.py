@@ -4,7 +4,6 @@ An earlier run may have restarted or erased the server, so this uses new session
 the agents.
 """
 
-import asyncio
 import contextlib
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -19,7 +18,6 @@ from tenantshift.postgres.state.names import DatabaseNames, list_user_databases
 from tenantshift.protocol.errors import TenantshiftError, UnavailableError
 
 INSPECTION_TIMEOUT_SECONDS = 30.0
-MONITOR_INTERVAL_SECONDS = 1.0
 
 
 async def _admit_database(session: SqlSession, database: str) -> None:
@@ -50,7 +48,6 @@ class ConversionCheck:
 
     async def monitor_return(self) -> None:
         """A server that has answered since its hook failed may have got new data."""
-        await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
         if self._is_stopped_by_hook:
             await self._inspect_server()
 

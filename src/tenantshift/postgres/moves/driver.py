@@ -4,14 +4,13 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any
 
-from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff import records
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.handoff.service import ServerService
-from tenantshift.postgres.access.hba import HbaCheck
-from tenantshift.postgres.access.transfer import AccessExport, AccessImport, ProvideAccess
+from tenantshift.postgres.access.transfer import ProvideAccess
 from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.lifecycle.copies import DatabaseLifecycle, build_rename_effects
 from tenantshift.postgres.lifecycle.usage import UsageTracker
@@ -19,10 +18,12 @@ from tenantshift.postgres.moves.asynchronous_handoff import AsynchronousFreezes
 from tenantshift.postgres.moves.audit import list_unmanaged_data, scan_server
 from tenantshift.postgres.moves.committer import LedgerCommitter
 from tenantshift.postgres.moves.conversion_check import ConversionCheck
+from tenantshift.postgres.moves.copy_engine import CopySource
 from tenantshift.postgres.moves.handoff_rename import HandoffRename
-from tenantshift.postgres.moves.property_guard import build_property_check, read_property_digest
+from tenantshift.postgres.moves.incoming import IncomingContext, IncomingMove
+from tenantshift.postgres.moves.outgoing import OutgoingContext, OutgoingMove
+from tenantshift.postgres.moves.property_guard import build_property_check
 from tenantshift.postgres.moves.unknown_handoffs import UnknownHandoffs
-from tenantshift.postgres.sql.catalog_text import refuse_invalid_text
 from tenantshift.postgres.sql.plpgsql import install_plpgsql
 from tenantshift.postgres.sql.session import (
     BLOCKED_SQLSTATE,
@@ -72,8 +73,8 @@ TERMINATION_TIMEOUT_SECONDS = 0.05
 HANDOFF_LOCK_TIMEOUT_SECONDS = 3
 """A transaction in any database can lock the tenant's. The move then rolls back."""
 ACTIVATION_LOCK_TIMEOUT_MS = 50
-MAX_DUMP_COUNT = 1
-"""At once, on a source with traffic. Each keeps three processes busy."""
+MAX_CONCURRENT_DUMPS = 1
+"""Maximum number of concurrent dumps on a source that has traffic. Each uses three processes."""
 
 _DUPLICATE_DATABASE_SQLSTATE = "42P04"
 
@@ -113,7 +114,7 @@ class PostgresDriver:
             server, self.ledger, self.names, self._freezes, service.problems
         )
         self._export_gate = WorkGate(
-            lambda: MAX_DUMP_COUNT if self.usage.has_traffic() else math.inf
+            lambda: MAX_CONCURRENT_DUMPS if self.usage.has_traffic() else math.inf
         )
         self._import_context = ImportContext(
             server,
@@ -125,18 +126,24 @@ class PostgresDriver:
             pacer,
             self._checkpointer,
         )
-        self._exports: dict[CopyId, Export] = {}  # by the target's copy
-        self._imports: dict[CopyId, Import] = {}
-        self._access_exports: dict[CopyId, AccessExport] = {}  # by the target's copy
-        self._property_digests: dict[CopyId, str] = {}  # by the target's copy
-        self._access_imports: dict[CopyId, AccessImport] = {}
+        self._outgoing_context = OutgoingContext(
+            context, self.names, standbys, self._start_export, self._is_paused
+        )
+        self._incoming_context = IncomingContext(
+            server,
+            self.names,
+            self.lifecycle.roles,
+            context.poolers,
+            partial(Import, self._import_context),
+        )
+        self._outgoing: dict[CopyId, OutgoingMove] = {}  # by the target's copy
+        self._incoming: dict[CopyId, IncomingMove] = {}
         self._interrupted_imports = {
             copy
             for copy, entry in self.ledger.state.copies.items()
             if entry.role in records.IMPORT_ROLES
         }
         self._superseded_copies: set[CopyId] = set()
-        self._waiting_exports: set[CopyId] = set()  # whose latest check before a cutover failed
         self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
         self._rename: Rename | None = None  # commits with the committer's current record
         self._handoff_rename = handoff_rename = HandoffRename(server)
@@ -298,15 +305,15 @@ class PostgresDriver:
         self._rename = self.names.plan_rename(record.move.source_copy, name)
         if isinstance(record, records.CopyFenced):
             return build_rename_effects(self._rename, is_allowed=False)
-        access = self._access_exports.get(record.move.target_copy)
+        outgoing = self._outgoing.get(record.move.target_copy)
         lock_timeout = f"SET LOCAL lock_timeout = '{HANDOFF_LOCK_TIMEOUT_SECONDS}s'"
-        check = build_property_check(name, self._property_digests.get(record.move.target_copy, ""))
+        check = build_property_check(name, outgoing.property_digest if outgoing else "")
         await self._handoff_rename.commit_rename(self._rename, [*preamble, lock_timeout], check)
         return [
             lock_timeout,
             check,
             *self._rename.build_entry_statements(),
-            *(access.build_password_check() if access else []),
+            *(outgoing.access.build_password_check() if outgoing else []),
         ]
 
     async def _build_effects(self, record: records.Record) -> list[str]:
@@ -413,58 +420,42 @@ class PostgresDriver:
         if move.target_copy in self._freezes.revoked_imports:
             raise build_interruption_error(move.target_copy)
         await self._get_fence(move).check_open()
-        access = self._access_exports.setdefault(
-            move.target_copy,
-            AccessExport(self.server, self._export_context.network, self.names, move),
+        outgoing = self._outgoing.setdefault(
+            move.target_copy, OutgoingMove(self._outgoing_context, move)
         )
+        await outgoing.copy_until_caught_up(report_progress)
+
+    async def _start_export(self, move: MoveParameters) -> CopySource:
         database = self.names.get_name(move.source_copy)
-        if move.target_copy not in self._exports:
-            await install_plpgsql(self.server)
-            await read_property_digest(self.server, database)  # It refuses before the copy.
-            await access.send_changes()
-            footprint = await self.usage.measure_database(database)
-            original_name = self.names.get_original_name(move.source_copy)
-            rate = self.usage.compute_request_rate(database)
-            self.usage.assume_request_rate(database, rate)
-            self._exports[move.target_copy] = Export(
-                self._export_context,
-                self._export_gate,
-                move,
-                database,
-                footprint,
-                original_name,
-                rate,
-                lambda: self.lifecycle.drop_queue.is_running,
-            )
-        # A move that cannot cut over now must not suspend its servers' other moves.
+        footprint = await self.usage.measure_database(database)
+        rate = self.usage.compute_request_rate(database)
+        self.usage.assume_request_rate(database, rate)
+        return Export(
+            self._export_context,
+            self._export_gate,
+            move,
+            database,
+            footprint,
+            self.names.get_original_name(move.source_copy),
+            rate,
+            lambda: self.lifecycle.drop_queue.is_running,
+        )
+
+    def _is_paused(self, move: MoveParameters) -> bool:
         export = self.ledger.state.find_export(move)
-        is_paused = export is not None and export.move.pause.is_paused
-        was_waiting = move.target_copy in self._waiting_exports
-        self._waiting_exports.add(move.target_copy)
-        suspends_work = not (is_paused or was_waiting)
-        await self._exports[move.target_copy].catch_up(report_progress, suspends_work)
-        await self.standbys.confirm_cutover(ServerClient(self._export_context.network), move.target)
-        await access.prepare_cutover(await self._export_context.poolers.prepare_cutover(move))
-        self._property_digests[move.target_copy] = await read_property_digest(self.server, database)
-        self._waiting_exports.discard(move.target_copy)
-        if was_waiting and not is_paused:
-            await self.copy_until_caught_up(move, report_progress)
+        return export is not None and export.move.pause.is_paused
 
     async def freeze(self, move: MoveParameters) -> FreezePoint:
         self._cutovers[move.source_copy] = asyncio.Event()
-        access = self._access_exports[move.target_copy]
-        point, _ = await gather_all(
-            [self._exports[move.target_copy].freeze(), access.send_changes()]
-        )
-        assert point is not None
+        point = await self._outgoing[move.target_copy].freeze()
         await self._freezes.replicate_freeze(
             move.source_copy, self.names.get_name(move.source_copy)
         )
         return point
 
     async def unfreeze(self, move: MoveParameters) -> None:
-        if export := self._exports.get(move.target_copy):
-            await export.wait_for_fence()
+        if outgoing := self._outgoing.get(move.target_copy):
+            await outgoing.wait_for_fence()
         is_active = self.ledger.state.get_role(move.source_copy) is CopyRole.ACTIVE
         if is_active and move.source_copy not in self._superseded_copies:
             await self._freezes.exclude_handoff(move)
@@ -482,9 +473,7 @@ class PostgresDriver:
 
     async def close_export(self, move: MoveParameters) -> None:
         await self._stop_export(move)
-        self._access_exports.pop(move.target_copy, None)
-        self._property_digests.pop(move.target_copy, None)
-        self._waiting_exports.discard(move.target_copy)
+        self._outgoing.pop(move.target_copy, None)
         # A backend does not notice a closed connection while it runs a query.
         database = self.names.get_name(move.source_copy)
         await self.server.terminate_own_sessions(database)
@@ -492,42 +481,29 @@ class PostgresDriver:
             await clean_source_database(self.server, database)
 
     async def _stop_export(self, move: MoveParameters) -> None:
-        if export := self._exports.get(move.target_copy):
-            await export.close()
-            self._exports.pop(move.target_copy, None)
+        if outgoing := self._outgoing.get(move.target_copy):
+            await outgoing.stop_copy()
 
-    def _require_import(self, copy: CopyId) -> None:
+    def _require_incoming_move(self, copy: CopyId) -> IncomingMove:
         if self.ledger.state.get_role(copy) not in records.IMPORT_ROLES:
             raise StaleEpochError(f"copy {copy} is not being imported")
         if copy in self._interrupted_imports:
             raise build_interruption_error(copy)
+        return self._incoming.setdefault(copy, IncomingMove(self._incoming_context, copy))
 
     async def provide_access(self, request: ProvideAccess) -> None:
-        self._require_import(request.copy)
-        names = [*(role.name for role in request.access.roles.roles), *request.access.logins]
-        refuse_invalid_text(" ".join(names), "the name of one of the tenant's roles")
-        hba = HbaCheck(self.server, self._export_context.poolers, request.move)
-        access = AccessImport(self.server, self.names, self.lifecycle.roles, hba, request.copy)
-        await self._access_imports.setdefault(request.copy, access).provide_access(request.access)
+        await self._require_incoming_move(request.copy).provide_access(request)
 
     async def apply_batch(self, request: ApplyBatch) -> list[str] | None:
-        copy = request.copy
-        self._require_import(copy)
-        if copy not in self._imports:
-            self._imports[copy] = Import(self._import_context, copy, request.transfer_id)
-        return await self._imports[copy].apply_batch(request)
+        return await self._require_incoming_move(request.copy).apply_batch(request)
 
     async def verify_import(self, copy: CopyId, point: FreezePoint) -> None:
-        if copy not in self._imports:
+        if copy not in self._incoming:
             raise build_interruption_error(copy)
-        self._imports[copy].check_freeze_point(point)
-        name_check = self.names.check_name_unused(self.names.get_original_name(copy))
-        await gather_all([self._access_imports[copy].verify_access(), name_check])
+        await self._incoming[copy].verify_import(point)
 
     async def _close_import(self, copy: CopyId) -> None:
         self._import_context.unloaded_copies.discard(copy)
-        if access := self._access_imports.pop(copy, None):
-            await access.close()
-        if copy in self._imports:
-            await self._imports[copy].close()
-            self._imports.pop(copy, None)
+        if incoming := self._incoming.get(copy):
+            await incoming.close()
+            self._incoming.pop(copy, None)

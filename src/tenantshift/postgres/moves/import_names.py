@@ -1,17 +1,12 @@
 """Gives a tenant its name, if another database had that at the moment of its activation."""
 
-import asyncio
-
 from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.postgres.moves.driver import PostgresDriver
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import CopyId, CopyRole
 
-CHECK_INTERVAL_SECONDS = 1.0
-
 
 async def restore_original_names(driver: PostgresDriver, problems: ProblemBoard) -> None:
-    await asyncio.sleep(CHECK_INTERVAL_SECONDS)
     names, state, found = driver.names, driver.ledger.state, []
     for copy in names.list_provisional_copies():
         if state.get_role(copy) is not CopyRole.ACTIVE:

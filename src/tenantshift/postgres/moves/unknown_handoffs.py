@@ -4,11 +4,10 @@ The target must revoke the import of an open export, which also invalidates a to
 The catalog must know no other successor, because the disk may also lack the export.
 """
 
-import asyncio
 import contextlib
 
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.handoff.held_copies import POLL_INTERVAL_SECONDS, HeldCopies, RequestCopyVerdict
+from tenantshift.handoff.held_copies import HeldCopies, RequestCopyVerdict
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.ledger_check import list_held_copies
 from tenantshift.handoff.problems import ProblemBoard
@@ -88,7 +87,6 @@ class UnknownHandoffs:
 
     async def release_copies(self, request_verdict: RequestCopyVerdict) -> None:
         """The export's job or the move's workflow fences a copy that was handed off."""
-        await asyncio.sleep(POLL_INTERVAL_SECONDS)
         await self._report_hba_rules()
         if not (copies := self.held.list_copies()):
             return

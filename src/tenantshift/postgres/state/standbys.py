@@ -13,7 +13,6 @@ from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import ServerEndpoint, ServerLimits
 
 CONFIRMATION_TIMEOUT_SECONDS = 2.0
-REFRESH_INTERVAL_SECONDS = 0.5
 HANDOFF_TIMEOUT_SECONDS = 120.0
 """Keeps the write pause under 3 minutes. A copy that a promotion then revives is still frozen."""
 HANDOFF_RETRY_INTERVAL_SECONDS = 0.25
@@ -77,13 +76,9 @@ class StandbyMonitor:
         await self._server.execute(_TABLE)
         counts = await self._server.fetch_column("TABLE tenantshift.standby_counts")
         self._remembered_count = max([listed_count, *counts])
-        await self._refresh()
+        await self.refresh_count()
 
-    async def monitor_count(self) -> None:
-        await asyncio.sleep(REFRESH_INTERVAL_SECONDS)
-        await self._refresh()
-
-    async def _refresh(self) -> None:
+    async def refresh_count(self) -> None:
         ((_, count, _),) = await self._server.fetch_rows(_COUNT_QUERY, None)
         # A standby that has reconnected can still have its old sender, which confirms nothing.
         if count > self._remembered_count and await self._count_confirmations(count) >= count:

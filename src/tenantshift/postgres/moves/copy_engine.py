@@ -1,0 +1,39 @@
+"""The interfaces between a move and the code that copies its data."""
+
+from typing import Protocol
+
+from tenantshift.handoff.driver import ProgressCallback
+from tenantshift.postgres.transfer.messages import ApplyBatch
+from tenantshift.protocol.commands import FreezePoint
+
+
+class CopySource(Protocol):
+    """Sends one database to a `CopyTarget`. A caller's timeout does not cancel its work."""
+
+    async def catch_up(self, report_progress: ProgressCallback, suspends_work: bool) -> None:
+        """Return once the remaining changes fit into a write pause.
+
+        With `suspends_work`, both servers suspend their other copies until the cutover ends.
+        """
+
+    async def freeze(self) -> FreezePoint:
+        """Stop the database's writes, send the last changes, and return the copy's position."""
+
+    async def wait_for_fence(self) -> None:
+        """Return once no statement of an earlier `freeze` can still stop the writes."""
+
+    async def close(self) -> None:
+        """Release the sessions, snapshot and slot."""
+
+
+class CopyTarget(Protocol):
+    """Stores what a `CopySource` sends."""
+
+    async def apply_batch(self, request: ApplyBatch) -> list[str] | None:
+        """Return the results of the batch's steps, or None while they are still running."""
+
+    def check_freeze_point(self, point: FreezePoint) -> None:
+        """Raise unless the copy has exactly the source's data at `point`."""
+
+    async def close(self) -> None:
+        """Stop all work, and release the sessions."""

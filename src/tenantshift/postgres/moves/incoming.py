@@ -1,0 +1,70 @@
+"""The target's volatile state of one move."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from tenantshift.concurrency.tasks import gather_all
+from tenantshift.postgres.access.hba import HbaCheck
+from tenantshift.postgres.access.registry import RoleRegistry
+from tenantshift.postgres.access.transfer import AccessImport, ProvideAccess
+from tenantshift.postgres.moves.copy_engine import CopyTarget
+from tenantshift.postgres.sql.catalog_text import refuse_invalid_text
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.names import DatabaseNames
+from tenantshift.postgres.state.pooler_client import PoolerClient
+from tenantshift.postgres.transfer.imports import build_interruption_error
+from tenantshift.postgres.transfer.messages import ApplyBatch
+from tenantshift.protocol.commands import FreezePoint
+from tenantshift.protocol.types import CopyId
+
+
+@dataclass(frozen=True)
+class IncomingContext:
+    """What all incoming moves of a server share."""
+
+    server: PostgresServer
+    names: DatabaseNames
+    roles: RoleRegistry
+    poolers: PoolerClient
+    start_copy: Callable[[CopyId, bytes], CopyTarget]
+    """Takes the target's copy and the source's transfer ID."""
+
+
+class IncomingMove:
+    """Receives a tenant's roles and data, and verifies them before the commit point."""
+
+    def __init__(self, context: IncomingContext, copy: CopyId) -> None:
+        self._context = context
+        self._copy = copy
+        self._access: AccessImport | None = None
+        self._target: CopyTarget | None = None
+
+    async def provide_access(self, request: ProvideAccess) -> None:
+        context = self._context
+        names = [*(role.name for role in request.access.roles.roles), *request.access.logins]
+        refuse_invalid_text(" ".join(names), "the name of one of the tenant's roles")
+        if self._access is None:
+            hba = HbaCheck(context.server, context.poolers, request.move)
+            self._access = AccessImport(
+                context.server, context.names, context.roles, hba, self._copy
+            )
+        await self._access.provide_access(request.access)
+
+    async def apply_batch(self, request: ApplyBatch) -> list[str] | None:
+        if self._target is None:
+            self._target = self._context.start_copy(self._copy, request.transfer_id)
+        return await self._target.apply_batch(request)
+
+    async def verify_import(self, point: FreezePoint) -> None:
+        if self._target is None or self._access is None:
+            raise build_interruption_error(self._copy)
+        self._target.check_freeze_point(point)
+        names = self._context.names
+        name_check = names.check_name_unused(names.get_original_name(self._copy))
+        await gather_all([self._access.verify_access(), name_check])
+
+    async def close(self) -> None:
+        if self._access:
+            await self._access.close()
+        if self._target:
+            await self._target.close()
