@@ -31,6 +31,16 @@ def test_move_across_regions_is_refused(cluster):
     assert "never leaves its region" in result.stderr
 
 
+def test_tenant_is_not_placed_in_a_region_that_was_not_named(cluster, tmp_path):
+    (seed_file := tmp_path / "tenants.csv").write_text("name,server,file_count,size_bytes\na,,0,0")
+    for command in (["create", "a"], ["seed", seed_file]):
+        result = cluster.run_command("tenant", *command)
+        assert result.returncode == 2
+        assert "--region (eu, us)" in result.stderr
+    cluster.run_json("tenant", "seed", seed_file, "--region", "us")
+    assert cluster.run_json("tenant", "show", "a")["region"] == "us"
+
+
 def test_one_operation_drains_servers_of_two_regions(cluster):
     cluster.create_tenants("eu-0")
     cluster.create_tenants("us-0")

@@ -2,6 +2,8 @@
 
 - [admin-2: `revive-copy` gave a tenant's name to a second region](admin-2-revived-name.md)
 - [admin-4: With `[[hosts]]`, a plain `up` ignored new secrets](admin-4-ignored-secrets.md)
+- [A blocked reason outlived its cause](blocked-reason-outlives-cause.md)
+- [New tenants were placed in a region that was added later](implicit-region.md)
 - [campaign-1: `wait` ignores a region's part](campaign-1-missing-part.md)
 - [campaign-2: drained server refilled](campaign-2-drained-server-refilled.md)
 - [campaign-3: a retried conversion erased an unmanaged database](campaign-3-retry-erases-database.md)

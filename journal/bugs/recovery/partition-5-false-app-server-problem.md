@@ -10,3 +10,6 @@ report is still possible while no orchestrator that has received the latest one 
 **Cost.** One request for each other orchestrator and refresh, and at most one a second to an unreachable one, after a short backoff.
 
 **Test.** tests/unit/orchestrator/test_app_server_health.py, with an expected failure for the remainder.
+
+**Outcome.** A missing poll is evidence only if every orchestrator has been listening for a whole poll interval. Each one now reports how long
+it has, a silent one counts as 0 s, and otherwise the state is reported as unknown. The expected failure is an ordinary test.

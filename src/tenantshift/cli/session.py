@@ -24,7 +24,7 @@ from tenantshift.protocol.errors import (
     TenantshiftError,
     UnavailableError,
 )
-from tenantshift.runtime.admin_client import start_thread
+from tenantshift.runtime.admin_client import AdminClient, start_thread
 from tenantshift.runtime.admin_transport import HttpTransport
 
 WATCH_INTERVAL_SECONDS = 1.0
@@ -66,6 +66,13 @@ class CommandSession:
                 raise NotFoundError(f"unknown region {region!r}: use {', '.join(region_urls)}")
             fleet.select_region(region)
         return fleet
+
+    def get_selected_region(self) -> AdminClient:
+        """Return the region of --region or --api-url, or the only one. A tenant stays in it."""
+        if len(self.fleet.regions) > 1 and not self.api_url:
+            regions = ", ".join(sorted(self.fleet.regions))
+            raise InvalidRequestError(f"the fleet has several regions: pass --region ({regions})")
+        return self.fleet.get_default_region()
 
     def print_result(self, document: object, text: str | Callable[[], str]) -> None:
         """Print `document` with --json, and otherwise `text`."""

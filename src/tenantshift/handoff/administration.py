@@ -13,6 +13,7 @@ from tenantshift.protocol.commands import (
     GetInventory,
     GetUsageReport,
     ListTenantUsage,
+    ListUnmanagedData,
     PruneFloors,
     RunConversion,
     ServerInventory,
@@ -20,6 +21,7 @@ from tenantshift.protocol.commands import (
     SetSealed,
     SetSuspended,
     WitnessChange,
+    describe_unmanaged_data,
 )
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import CatalogVersion, CopyRole, TenantUsage, UsageReport
@@ -48,7 +50,7 @@ class Administration:
 
     async def set_sealed(self, command: SetSealed) -> UsageReport:
         if command.sealed and not self._primary.state.conversion_started:
-            await self._refuse_unmanaged_databases()
+            await self._refuse_unmanaged_databases(command.server)
         elif command.sealed and not self._primary.state.is_ready_for_hook():
             return self._primary.build_report()  # It is sealed, and `_convert_server` deletes.
         await self._primary.commit(
@@ -77,17 +79,17 @@ class Administration:
     async def set_suspended(self, command: SetSuspended) -> None:
         self._primary.set_suspension(command.reason, command.catalog.revision)
 
-    async def _refuse_unmanaged_databases(self) -> None:
+    async def list_unmanaged_data(self, request: ListUnmanagedData) -> list[str]:
+        return await self._driver.list_unmanaged_databases()
+
+    async def _refuse_unmanaged_databases(self, server: str) -> None:
         if names := await self._driver.list_unmanaged_databases():
-            raise RefusedError(
-                f"the server holds {len(names)} unmanaged databases that a rebuild would erase: "
-                f"{', '.join(names[:5])}. Adopt or remove them"
-            )
+            raise RefusedError(f"{describe_unmanaged_data(server, names)}. Adopt or remove them")
 
     async def run_conversion(self, command: RunConversion) -> bool:
         primary = self._primary
         if not primary.state.conversion_started:
-            await self._refuse_unmanaged_databases()
+            await self._refuse_unmanaged_databases(command.server)
         # After a catalog loss, a later rebuild of this incarnation can have another hook.
         is_restart = primary.state.conversion_finished and not primary.state.is_converted_by(
             command.hook
@@ -109,7 +111,7 @@ class Administration:
             copy = next(entry.copy for entry in entries if not entry.is_deferred)
             await self._copies.wait_for_deletion(copy, command.wait_seconds)
         if command.hook is not None:
-            await self._refuse_unmanaged_databases()
+            await self._refuse_unmanaged_databases(command.server)
             await self._run_hook(command.hook, command.server, command.incarnation)
         await self._primary.commit(records.ConversionFinished(command.hook or ""))
 

@@ -75,6 +75,7 @@ _ROUTES: dict[type, Callable[[_Handlers], Callable[[Any], Awaitable[Any]]]] = {
     commands.RunConversion: lambda handlers: handlers.administration.run_conversion,
     commands.GetUsageReport: lambda handlers: handlers.administration.get_usage_report,
     commands.ListTenantUsage: lambda handlers: handlers.administration.list_tenant_usage,
+    commands.ListUnmanagedData: lambda handlers: handlers.administration.list_unmanaged_data,
     commands.GetInventory: lambda handlers: handlers.administration.get_inventory,
     commands.FenceCatalogBoot: lambda handlers: handlers.administration.fence_catalog_boot,
     commands.AdoptCatalog: lambda handlers: handlers.administration.adopt_catalog,

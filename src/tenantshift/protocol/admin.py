@@ -466,12 +466,15 @@ class WindowsUpdate(Input, frozen=True, kw_only=True):
 
 
 class AppServerView(View, frozen=True, kw_only=True):
-    """A subscriber of the route feed. `lag_seconds` is the age of its oldest unapplied change."""
+    """A subscriber of the route feed. `lag_seconds` is the age of its oldest unapplied change.
+
+    `healthy` is null if it may have reported to an orchestrator that is down or has restarted.
+    """
 
     name: str
     applied_revision: int
     lag_seconds: float
-    healthy: bool
+    healthy: bool | None
 
 
 class WritePauseView(View, frozen=True, kw_only=True):

@@ -323,6 +323,17 @@ class GetInventory(ServerRequest[ServerInventory], frozen=True):
     scan_disks: bool = False
 
 
+class ListUnmanagedData(ServerRequest[list[str]], frozen=True):
+    """The databases because of which the server would refuse to be sealed."""
+
+
+def describe_unmanaged_data(server: str, databases: list[str]) -> str:
+    return (
+        f"server {server} holds {len(databases)} unmanaged database(s) that a rebuild would erase: "
+        f"{', '.join(databases[:5])}"
+    )
+
+
 class GetCatalogVersion(ServerRequest[CatalogVersion | None], frozen=True):
     """The latest decision of a catalog that the server has acted on, if any."""
 

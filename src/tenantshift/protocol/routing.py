@@ -94,7 +94,13 @@ class SubscriberStatus(Struct, frozen=True):
     name: str
     cursor: FeedCursor | None
     overdue_seconds: float  # since its next poll was due; negative before then
+    poll_interval_seconds: float
 
 
-class ListSubscribers(Request[list[SubscriberStatus]], frozen=True):
+class SubscriberList(Struct, frozen=True):
+    subscribers: list[SubscriberStatus] = []
+    observed_seconds: float = 0.0  # The receiver has forgotten any earlier poll.
+
+
+class ListSubscribers(Request[SubscriberList], frozen=True):
     """Between orchestrators: the subscribers that have polled the receiver."""

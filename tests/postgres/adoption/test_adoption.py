@@ -145,10 +145,13 @@ def test_unmanaged_databases_are_never_dropped_or_erased(existing, fleet):
     assert fleet.run_command("move", "acme", "--to=db-1").returncode == 1
     assert 'another database called "acme.3.new"' in fleet.list_moves()[1]["error"]
 
+    warning = "server db-0 holds 1 unmanaged database(s) that a rebuild would erase: legacy"
+    assert warning in fleet.run_json("rebuild", "db-0", "--dry-run")["blocked_reason"]
+    assert warning in fleet.run_command("doctor").stdout
     operation_id = fleet.start_operation("rebuild", "db-0")
     wait_until(
         lambda: (
-            "legacy" in (fleet.wait_for_operation(operation_id, "blocked")["blocked_reason"] or "")
+            warning in (fleet.wait_for_operation(operation_id, "blocked")["blocked_reason"] or "")
         ),
         "the unmanaged database blocks the seal",
     )

@@ -8,7 +8,12 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.servers import get_server_keys, start_next_incarnation
 from tenantshift.handoff.records import SealSet
-from tenantshift.protocol.admin import DrainSpec, RebuildSpec, RegionUpdate
+from tenantshift.protocol.admin import (
+    DrainSpec,
+    RebuildSpec,
+    RegionUpdate,
+    TenantUpdate,
+)
 from tenantshift.protocol.errors import RefusedError
 from tests.simulation.operations.region import simulate_region
 
@@ -141,3 +146,17 @@ async def test_concurrent_equal_rebuilds_start_one_campaign(region):
     operation_ids = [result for result in results if not isinstance(result, RefusedError)]
     assert len(set(operation_ids)) == 1
     await region.wait_for_state(operation_ids[0], "succeeded")
+
+
+@simulate_region([2] * 3)
+async def test_blocked_reason_ends_with_its_cause(region):
+    """The commit of `drained` cancels the workflow, which therefore cannot clear its blocker."""
+    await region.call_admin(
+        lambda api: api.tenants.update_tenant("t1-0", TenantUpdate(pinned=True))
+    )
+    spec = replace(CAMPAIGN, servers=["db-0", "db-1"], max_draining=1)
+    with mock.patch.object(SealSet, "check", side_effect=RefusedError("unmanaged database")):
+        view = await region.run_operation(spec, "blocked")
+        assert "unmanaged database" in view.blocked_reason
+    await asyncio.sleep(120)
+    assert "pinned" in (await region.wait_for_state(view.id, "blocked")).blocked_reason

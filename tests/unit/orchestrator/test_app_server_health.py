@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from tests.unit.orchestrator.region import simulate
 
 
@@ -31,9 +29,13 @@ async def test_app_server_stays_healthy_after_its_new_orchestrator_restarts(regi
     assert await list_unhealthy_names(region) == ["app-1"]
 
 
-@pytest.mark.xfail(reason="partition-5", strict=True, raises=AssertionError)
 @simulate
-async def test_app_server_stays_healthy_after_its_only_reachable_orchestrator_restarts(region):
+async def test_health_is_unknown_after_the_only_reachable_orchestrator_restarts(region):
+    async def get_health():
+        view = await region.wait_for("region_admin.get_region")
+        (app_server,) = (item for item in view.app_servers if item.name == "app-1")
+        return app_server.healthy, [item.kind for item in view.problems if item.subject == "app-1"]
+
     unreachable, restarted = (node.name for node in region.fleet.orchestrators)
     await asyncio.sleep(5)
     region.fleet.network.blocked_links.add(("app-1", unreachable))
@@ -41,4 +43,7 @@ async def test_app_server_stays_healthy_after_its_only_reachable_orchestrator_re
     region.kill(restarted)
     region.start(restarted)
     await asyncio.sleep(20)
-    assert await list_unhealthy_names(region) == []
+    assert await get_health() == (None, ["app_server_unknown"])
+    region.kill("app-1")
+    await asyncio.sleep(300)
+    assert await get_health() == (False, ["app_server_lagging"])

@@ -103,7 +103,7 @@ def _start_local_server(
         deployment = deployments.read_deployment(session.state)
         known_names = {process.name for process in session.state.read_cluster_file().processes}
         if deployment.fleet.server_defaults.region not in regions:
-            keys["region"] = session.fleet.get_default_region().region
+            keys["region"] = session.get_selected_region().region
         if connection_string is not None:
             # psycopg is slow to import.
             from tenantshift.launcher.existing_servers import accept_connection_string

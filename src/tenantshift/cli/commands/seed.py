@@ -12,7 +12,6 @@ import msgspec
 import typer
 
 from tenantshift.cli.csv_file import read_csv_rows
-from tenantshift.cli.fleet_client import FleetClient
 from tenantshift.cli.formatting import format_bytes, format_count, format_duration
 from tenantshift.cli.progress import ProgressBar
 from tenantshift.cli.session import CommandSession
@@ -38,12 +37,13 @@ def seed_tenants(
 ) -> None:
     """Create tenants with generated, incompressible rows.
 
-    Columns: name,server,file_count,size_bytes. With an empty server, the planner chooses one.
-    A tenant that exists is left as it is, so an interrupted run can be repeated.
+    Columns: name,server,file_count,size_bytes. With an empty server, the planner chooses one,
+    which needs --region if there are several. A tenant that exists is left as it is, so an
+    interrupted run can be repeated.
     """
     started_at = time.monotonic()
     rows = list(read_csv_rows(path, SeedRow))
-    groups = _group_by_region(session.fleet, path, rows)
+    groups = _group_by_region(session, path, rows)
     for client, group in groups.items():
         session.fleet.check_names_in_new_regions(client, [row.name for row in group].copy)
     errors = _create_tenants(groups, len(rows))
@@ -62,10 +62,12 @@ def seed_tenants(
 
 
 def _group_by_region(
-    fleet: FleetClient, path: Path, rows: list[SeedRow]
+    session: CommandSession, path: Path, rows: list[SeedRow]
 ) -> dict[AdminClient, list[SeedRow]]:
     """Also checks the whole file, so that bad input creates nothing."""
-    clients: dict[str | None, AdminClient] = {None: fleet.get_default_region()}
+    fleet, clients = session.fleet, dict[str | None, AdminClient]()
+    if any(row.server is None for row in rows):
+        clients[None] = session.get_selected_region()
     clients |= {server.name: fleet.regions[server.region] for server in fleet.list_servers()}
     names = set()
     groups = defaultdict(list)

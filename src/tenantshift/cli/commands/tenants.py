@@ -55,9 +55,9 @@ def create_tenant(
         typer.Option(metavar="DATABASE", help="PostgreSQL: copy this idle database of the server."),
     ] = None,
 ) -> None:
-    """Create an empty tenant. Without --server or --region, it is placed in the first region."""
+    """Create an empty tenant. With several regions, it needs --server or --region."""
     fleet = session.fleet
-    client = fleet.find_server(server)[0] if server else fleet.get_default_region()
+    client = fleet.find_server(server)[0] if server else session.get_selected_region()
     try:
         existing_client, existing = fleet.find_tenant(
             name, time.monotonic() + client.read_retry_seconds

@@ -110,7 +110,7 @@ export function createAppServerTable() {
     lagging.length > 0 &&
       createTable(lagging.slice(0, MAX_LISTED_APP_SERVERS), {
         "App server": (app) => app.name,
-        State: (app) => createBadge(app.healthy ? "lagging" : "unhealthy"),
+        State: (app) => createBadge(app.healthy === null ? "unknown" : app.healthy ? "lagging" : "unhealthy"),
         "Route lag": (app) => formatDuration(1000 * app.lag_seconds),
       }),
     createNote(`Routes are current on ${formatInteger(appServers.length - lagging.length)} of ${total}.`),

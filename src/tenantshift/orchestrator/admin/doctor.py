@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
-from tenantshift.orchestrator.admin.preflight import inspect_databases
+from tenantshift.orchestrator.admin.preflight import find_unmanaged_data, inspect_databases
 from tenantshift.orchestrator.core.command_sender import get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.postgres.password_rotation import copy_verifier
@@ -92,7 +92,8 @@ async def _check_databases(
         inspections = await inspect_databases(core, source)
     except TenantshiftError as error:
         return [(source, Finding("error", str(error), "run `tenantshift doctor` again"))]
-    findings, users = [], defaultdict[str, list[str]](list)
+    findings = [(source, finding) for finding in await find_unmanaged_data(core, source)]
+    users = defaultdict[str, list[str]](list)
     disconnected = defaultdict[str, list[str]](list)
     for item in inspections:
         for finding in item.facts.findings:

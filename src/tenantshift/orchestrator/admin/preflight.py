@@ -11,6 +11,7 @@ from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.admin import PlanView
+from tenantshift.protocol.commands import ListUnmanagedData, describe_unmanaged_data
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.postgres import Finding
@@ -58,10 +59,25 @@ async def inspect_databases(
     return list(map(Inspection, databases, map(tenants.get, databases), facts))
 
 
-async def add_move_blockers(core: OrchestratorCore, plan: PlanView) -> PlanView:
+async def find_unmanaged_data(core: OrchestratorCore, server: str) -> list[Finding]:
+    """Return what would block the end of the server's drain, after all of its tenants had left."""
+    try:
+        request = ListUnmanagedData(**get_postgres_recipient(core, server))
+        databases = await core.commands.send(request, REQUEST_TIMEOUT_SECONDS)
+    except TenantshiftError as error:
+        problem = f"the unmanaged databases of {server} are unknown: {error}"
+        return [Finding("warning", problem, "run the command again")]
+    fix = f"run `tenantshift tenant adopt --server {server}`, or drop them before a drain"
+    return (
+        [Finding("warning", describe_unmanaged_data(server, databases), fix)] if databases else []
+    )
+
+
+async def add_move_blockers(core: OrchestratorCore, plan: PlanView, is_drain: bool) -> PlanView:
     """Add to `blocked_reason` each problem that would roll back a PostgreSQL move of `plan`.
 
-    Also fills in `disconnections`.
+    With `is_drain`, that includes what would keep one of its servers from being sealed. Also
+    fills in `disconnections`.
     """
     first_moves = {move.tenant: move for move in reversed(plan.moves)}
     targets = defaultdict[str, dict[str, str]](dict)
@@ -72,6 +88,13 @@ async def add_move_blockers(core: OrchestratorCore, plan: PlanView) -> PlanView:
     results = await gather_all(
         _list_blockers(core, *item, disconnections) for item in sorted(targets.items())
     )
+    sealed = [
+        name
+        for name in plan.servers
+        if is_drain and DRIVERS[core.fleet.get_server(name).driver].has_named_databases
+    ]
+    for findings in await gather_all(find_unmanaged_data(core, name) for name in sealed):
+        results.append([f"{finding.problem}: {finding.fix}" for finding in findings])
     reasons = filter(None, itertools.chain([plan.blocked_reason], *results))
     return msgspec.structs.replace(
         plan, blocked_reason="\n".join(reasons) or None, disconnections=disconnections

@@ -109,7 +109,15 @@ def _iterate_region_problems(region: admin.RegionView) -> Iterator[Problem]:
             next_step="run `tenantshift region resume` when moves may start",
         )
     for app in region.app_servers:
-        if not app.healthy:
+        if app.healthy is None:
+            yield Problem(
+                kind="app_server_unknown",
+                message=f"the state of app server {app.name} is unknown, because an orchestrator "
+                "that it may have reported to is down or has restarted",
+                next_step="start every orchestrator, and wait for the next route refresh",
+                subject=app.name,
+            )
+        elif not app.healthy:
             yield Problem(
                 kind="app_server_lagging",
                 message=f"app server {app.name} is stopped or has old routes "

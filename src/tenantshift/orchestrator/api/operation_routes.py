@@ -44,7 +44,9 @@ async def control_operation(
 async def preview_operation(context: AdminContext, body: admin.OperationSpec) -> admin.PlanView:
     """Plan an operation without starting it."""
     services = context.get_services()
-    return await add_move_blockers(services.core, await services.operations.preview_operation(body))
+    plan = await services.operations.preview_operation(body)
+    is_drain = isinstance(body, admin.DrainSpec | admin.RebuildSpec)
+    return await add_move_blockers(services.core, plan, is_drain)
 
 
 @routes.add_route("GET", "/v1/queued-moves")

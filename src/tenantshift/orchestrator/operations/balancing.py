@@ -83,6 +83,7 @@ async def balance_servers(
             has_rollbacks = context.history.rollback_counts[operation_id] > rollback_count
             if not has_rollbacks and 0 < len(result.admitted_tenants) == result.planned_count:
                 round_count += result.planned_count < SMALL_ROUND_MOVE_COUNT
+    context.blockers.set_blocker(operation_id, "balance", None)
 
 
 def _find_closed_target(

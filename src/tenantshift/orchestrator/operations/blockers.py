@@ -1,7 +1,9 @@
 """Why the parts of operations cannot advance. Only the scheduling orchestrator knows this."""
 
+import asyncio
 import contextlib
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.operation_records import (
@@ -11,10 +13,17 @@ from tenantshift.orchestrator.core.operation_records import (
 from tenantshift.protocol.errors import TenantshiftError
 
 
+class _Blocker(NamedTuple):
+    reason: str
+    task: asyncio.Task[object] | None  # the workflow that reported it
+
+
 class Blockers:
+    """A blocker ends with the workflow that reported it, which can be cancelled at any step."""
+
     def __init__(self, core: OrchestratorCore) -> None:
         self._operations = core.catalog.mirror.get_records(OPERATIONS)
-        self._blockers: dict[str, dict[str, str]] = {}
+        self._blockers: dict[str, dict[str, _Blocker]] = {}
         core.catalog.mirror.subscribe(OPERATIONS, self._observe_operation)
 
     def set_blocker(self, operation_id: str, subject: str, reason: str | None) -> None:
@@ -22,7 +31,8 @@ class Blockers:
         if reason is None:
             self._blockers.get(operation_id, {}).pop(subject, None)
         elif operation_id in self._operations:
-            self._blockers.setdefault(operation_id, {})[subject] = reason
+            blocker = _Blocker(reason, asyncio.current_task())
+            self._blockers.setdefault(operation_id, {})[subject] = blocker
 
     @contextlib.contextmanager
     def report_errors(self, operation_id: str, subject: str) -> Iterator[None]:
@@ -35,10 +45,14 @@ class Blockers:
         self.set_blocker(operation_id, subject, None)
 
     def has_blocker(self, operation_id: str, subject: str) -> bool:
-        return subject in self._blockers.get(operation_id, {})
+        return subject in self._get_reasons(operation_id)
 
     def get_blocker(self, operation_id: str) -> str | None:
-        return next(iter(self._blockers.get(operation_id, {}).values()), None)
+        return next(iter(self._get_reasons(operation_id).values()), None)
+
+    def _get_reasons(self, operation_id: str) -> dict[str, str]:
+        blockers = self._blockers.get(operation_id, {}).items()
+        return {subject: reason for subject, (reason, task) in blockers if task and not task.done()}
 
     def _observe_operation(
         self, operation_id: str, previous: OperationRecord | None, record: OperationRecord | None

@@ -162,6 +162,8 @@ class CampaignWorkflow(OperationWorkflow):
         failed_count = sum(not self._fleet.is_available(server) for server in filling)
         start_count = count_allowed_drains(record) - failed_count
         if start_count <= 0 or describe_window_wait(context.core, record.spec):
+            for subject in ("capacity", "claim"):
+                context.blockers.set_blocker(record.id, subject, None)
             return False
         snapshot = await context.reader.take_snapshot(context.list_drivers(list(stages))[0])
         if record.allows_downgrade:
@@ -177,8 +179,8 @@ class CampaignWorkflow(OperationWorkflow):
             max_uncovered,
         )
         context.blockers.set_blocker(record.id, "capacity", selection.blocked_reason)
-        for name in selection.servers:
-            with context.blockers.report_errors(record.id, "claim"):
+        with context.blockers.report_errors(record.id, "claim"):
+            for name in selection.servers:
                 await claim_server(self._catalog, name, record.id)
         return bool(selection.servers)
 

@@ -22,6 +22,7 @@ from tenantshift.protocol.routing import (
     LookupRoutes,
     PollRoutes,
     RouteChanges,
+    SubscriberList,
     SubscriberStatus,
     Unsubscribe,
 )
@@ -39,6 +40,7 @@ class _Subscriber(NamedTuple):
     cursor: FeedCursor | None
     next_poll_time: float
     next_refusal_time: float
+    poll_interval_seconds: float
 
 
 class RoutingService:
@@ -53,6 +55,7 @@ class RoutingService:
         self._feed = RouteFeed(core.catalog.session, core.fleet, recent_routes)
         self._lookup = RouteLookup(core.catalog, core.fleet, recent_routes)
         self._subscribers: OrderedDict[str, _Subscriber] = OrderedDict()
+        self._start_time = asyncio.get_running_loop().time()
 
     def register_handlers(self, dispatcher: Dispatcher) -> None:
         dispatcher.register(LookupRoutes, self._look_up_routes)
@@ -72,9 +75,10 @@ class RoutingService:
         peers = [
             lease.rpc_address for name, lease in leases.items() if name != self._core.settings.name
         ]
-        statuses = await self._list_subscribers(ListSubscribers())
-        for peer_statuses in await asyncio.gather(*map(self._list_peer_subscribers, peers)):
-            statuses += peer_statuses
+        replies = [await self._list_subscribers(ListSubscribers())]
+        replies += await asyncio.gather(*map(self._list_peer_subscribers, peers))
+        observed_seconds = min(reply.observed_seconds for reply in replies)
+        statuses = [status for reply in replies for status in reply.subscribers]
         statuses.sort(key=lambda status: (status.name, -status.overdue_seconds))
         latest = {status.name: status for status in statuses}
         return [
@@ -82,7 +86,7 @@ class RoutingService:
                 name=status.name,
                 applied_revision=status.cursor.revision if status.cursor else 0,
                 lag_seconds=self._feed.get_lag_seconds(status.cursor) if status.cursor else 0.0,
-                healthy=status.overdue_seconds < POLL_GRACE_SECONDS,
+                healthy=_judge_health(status, observed_seconds),
             )
             for status in latest.values()
         ]
@@ -93,14 +97,14 @@ class RoutingService:
     async def _poll_routes(self, request: PollRoutes) -> RouteChanges:
         await self._check_positions(request)
         now = asyncio.get_running_loop().time()
-        next_poll_time = now + request.wait_seconds + request.refresh_interval_seconds
+        interval_seconds = request.wait_seconds + request.refresh_interval_seconds
         previous = self._subscribers.get(request.subscriber)
         refusal_time = previous.next_refusal_time if previous else now
         if is_refused := now >= refusal_time and self._should_shed_subscribers():
             # A subscriber that reaches no other orchestrator returns, and is then served.
             refusal_time = now + MIN_REFUSAL_INTERVAL_SECONDS
         self._subscribers[request.subscriber] = _Subscriber(
-            request.cursor, next_poll_time, refusal_time
+            request.cursor, now + interval_seconds, refusal_time, interval_seconds
         )
         self._subscribers.move_to_end(request.subscriber)
         if len(self._subscribers) > MAX_SUBSCRIBERS:
@@ -123,17 +127,25 @@ class RoutingService:
     async def _remove_subscriber(self, request: Unsubscribe) -> None:
         self._subscribers.pop(request.subscriber, None)
 
-    async def _list_subscribers(self, _: ListSubscribers) -> list[SubscriberStatus]:
+    async def _list_subscribers(self, _: ListSubscribers) -> SubscriberList:
         now = asyncio.get_running_loop().time()
-        return [
-            SubscriberStatus(name, subscriber.cursor, now - subscriber.next_poll_time)
-            for name, subscriber in self._subscribers.items()
-            if now - subscriber.next_poll_time < SUBSCRIBER_RETENTION_SECONDS
+        statuses = [
+            SubscriberStatus(name, item.cursor, overdue_seconds, item.poll_interval_seconds)
+            for name, item in self._subscribers.items()
+            if (overdue_seconds := now - item.next_poll_time) < SUBSCRIBER_RETENTION_SECONDS
         ]
+        return SubscriberList(statuses, now - self._start_time)
 
-    async def _list_peer_subscribers(self, address: str) -> list[SubscriberStatus]:
+    async def _list_peer_subscribers(self, address: str) -> SubscriberList:
         network = self._core.environment.network
         try:
             return await network.call(address, ListSubscribers(), PEER_TIMEOUT_SECONDS)
         except TenantshiftError:
-            return []
+            return SubscriberList()
+
+
+def _judge_health(status: SubscriberStatus, observed_seconds: float) -> bool | None:
+    """Return None if the missing poll may have gone to a silent or restarted orchestrator."""
+    if status.overdue_seconds < POLL_GRACE_SECONDS:
+        return True
+    return None if observed_seconds < status.poll_interval_seconds + POLL_GRACE_SECONDS else False
