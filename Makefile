@@ -3,10 +3,11 @@ UV := .tools/uv/bin/uv
 SYNC := $(UV) sync --quiet --frozen --inexact --python $(PYTHON)
 # uv compiles the dependencies, but not the sources of an editable package.
 COMPILE := .venv/bin/python -m compileall -q src
-# Most tests start a cluster of processes, so each test worker needs about three cores.
-TEST_WORKERS ?= $(shell $(PYTHON) -c 'import os; print(max(1, len(os.sched_getaffinity(0)) // 3))')
+# tests/scheduling/plugin.py chooses the number of workers, and orders and admits the tests.
+TEST_WORKERS ?= auto
+PYTEST := .venv/bin/pytest --numprocesses $(TEST_WORKERS) --dist loadgroup --no-loadscope-reorder
 
-.PHONY: install demo install-development install-programs test test-extended lint
+.PHONY: install demo install-development install-programs test test-extended record-test-costs lint
 
 install: $(UV)
 	$(SYNC) --no-dev
@@ -24,10 +25,13 @@ install-programs:
 	scripts/install-postgres.sh
 
 test: install-development install-programs
-	.venv/bin/pytest --numprocesses $(TEST_WORKERS) --dist worksteal $(PYTEST_FLAGS)
+	$(PYTEST) $(PYTEST_FLAGS)
 
 test-extended: install-development install-programs
-	.venv/bin/pytest --numprocesses $(TEST_WORKERS) --dist worksteal -m extended $(PYTEST_FLAGS)
+	$(PYTEST) -m extended $(PYTEST_FLAGS)
+
+record-test-costs: install-development install-programs
+	$(PYTEST) -p tests.scheduling.recording $(PYTEST_FLAGS)
 
 lint: install-development
 	.venv/bin/ruff check

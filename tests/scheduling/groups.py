@@ -1,0 +1,23 @@
+"""Divides the tests into the groups that a worker receives."""
+
+import itertools
+
+from tests.scheduling.costs import get_file_name
+
+MAX_GROUP_SECONDS = 120
+"""Each group of a file starts the file's shared cluster again, but can run on another worker."""
+
+
+def build_groups(test_ids, costs):
+    """Returns lists of adjacent tests of one file, with the longest group first."""
+    groups = []
+    for _, file_test_ids in itertools.groupby(test_ids, get_file_name):
+        group_seconds = float("inf")
+        for test_id in file_test_ids:
+            seconds = costs.get_cost(test_id).seconds
+            if group_seconds + seconds > MAX_GROUP_SECONDS:
+                groups.append([])
+                group_seconds = 0
+            groups[-1].append(test_id)
+            group_seconds += seconds
+    return sorted(groups, key=lambda group: -sum(costs.get_cost(name).seconds for name in group))
