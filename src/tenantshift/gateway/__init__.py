@@ -1,0 +1,1 @@
+"""The SQL gateway: a PostgreSQL wire-protocol proxy that follows tenants between servers."""

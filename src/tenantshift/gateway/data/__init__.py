@@ -1,0 +1,1 @@
+"""The gateway's data plane: client connections, logins, pools and server connections."""

@@ -1,0 +1,172 @@
+"""The contract between the gateway's data plane and its control plane."""
+
+import ssl
+import time
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Annotated, Protocol
+
+from msgspec import Meta, Struct
+
+from tenantshift.protocol.poolers import PoolMode
+from tenantshift.protocol.postgres import DatabaseLocation
+
+get_boot_time = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
+"""The clock of leases. It is monotonic, and advances while the host is suspended."""
+
+_Count = Annotated[int, Meta(ge=1)]
+_Seconds = Annotated[float, Meta(gt=0)]
+
+
+class DataPlaneSettings(Struct, frozen=True, kw_only=True):
+    """The limits of one gateway process."""
+
+    max_client_connections: _Count = 10_000
+    max_server_connections: _Count = 400
+    """Maximum number of backends on one server. Further clients queue."""
+    pool_size: _Count = 25
+    """Maximum number of backends of one role in one tenant. Further clients queue."""
+    queue_timeout_s: _Seconds = 120
+    """Maximum time for which a client waits for a backend, a cutover or a failover."""
+    idle_backend_timeout_s: _Seconds = 60
+    """Time after which a backend that no client uses is closed."""
+    stall_timeout_s: _Seconds = 15
+    """Maximum time for which a client may stall during its login, or within a message."""
+
+
+@dataclass(frozen=True)
+class TlsContexts:
+    for_clients: ssl.SSLContext | None = None
+    """If set, logins require TLS."""
+    for_servers: ssl.SSLContext | None = None
+    """If set, TLS is requested on each TCP connection to a server."""
+    is_required_for_servers: bool = False
+
+
+class Lease(Protocol):
+    """Evidence that a primary has not been superseded."""
+
+    @property
+    def expiry(self) -> float:
+        """The end of the lease on the clock `get_boot_time`; infinite without standbys."""
+
+    async def wait_until_valid(self) -> None: ...
+
+
+@dataclass(frozen=True)
+class Target:
+    """The active copy of a tenant."""
+
+    tenant: str
+    server: str
+    location: DatabaseLocation
+    pool_mode: PoolMode
+    lease: Lease
+    max_backend_count: int | None = None
+    """This gateway's share of the server's connections, if below `max_server_connections`."""
+
+
+@dataclass(frozen=True)
+class Rejection:
+    sqlstate: str
+    message: str
+
+
+@dataclass(frozen=True)
+class Admission:
+    """What the tenant's server says about one role that logs in from one client address."""
+
+    role_oid: int = 0
+    verifier: str | None = None
+    """The SCRAM or MD5 hash that the client must match. With None, no password matches."""
+    rejection: Rejection | None = None
+    """The error for a client whose password matches."""
+    stored_password: str | None = field(default=None, repr=False)
+    """The fleet's password for the role, for a server that does not accept the client's proof."""
+    connection_limit: int | None = None
+    """The lower of the role's and the database's `CONNECTION LIMIT`."""
+    settings_digest: str = ""
+    """A hash of the role's and the database's settings, which a backend reads only at its start."""
+    is_fresh: bool = True
+    """False for cached facts. The login then needs a new backend, so the server checks it."""
+
+
+class ControlPlane(Protocol):
+    """What the data plane calls. Each coroutine may raise `TenantshiftError`, or be cancelled."""
+
+    async def resolve_target(self, tenant: str) -> Target:
+        """Return the target that is current at the return. Wait during a cutover or failover.
+
+        Raise `TenantNotFoundError` only on positive evidence.
+        """
+
+    def report_stale(self, target: Target) -> None:
+        """Record that a backend of `target` has failed. A `resolve_target` call follows."""
+
+    async def fetch_admission(
+        self, target: Target, role: str, client_address: str, uses_tls: bool
+    ) -> Admission: ...
+
+    async def confirm_cancellation(
+        self, target: Target, backend_pid: int, is_signalled: bool
+    ) -> None:
+        """Send `ConfirmCancellation`, unless the server has no standbys."""
+
+    async def wait_for_quorum(self, target: Target) -> None:
+        """Return after a lease renewal that started after this call, or without standbys."""
+
+
+@dataclass
+class Statistics:
+    """Current numbers, followed by totals since the start."""
+
+    client_count: int = 0
+    waiting_client_count: int = 0
+    backend_counts: dict[str, int] = field(default_factory=dict)  # by server
+    idle_backend_counts: dict[str, int] = field(default_factory=dict)  # by server
+    login_count: int = 0
+    failed_login_count: int = 0
+    opened_backend_count: int = 0
+    reset_count: int = 0
+    cancel_request_count: int = 0
+    ended_session_count: int = 0  # by an error of the gateway
+
+
+class DataPlane(Protocol):
+    """What the control plane calls. A call for a tenant without connections has no effect."""
+
+    async def start_listening(self, host: str, port: int) -> int:
+        """Return the bound port."""
+
+    async def stop_serving(self, drain_timeout_seconds: float) -> None:
+        """Stop listening, let open transactions end, and close every connection."""
+
+    def has_connections(self, tenant: str) -> bool:
+        """Return whether `tenant` has a client or a backend. Its lease is needed that long."""
+
+    def get_statistics(self) -> Statistics: ...
+
+    async def pause_tenant(
+        self, tenant: str, timeout_seconds: float, admitted_pids: Collection[int] = ()
+    ) -> bool:
+        """Hold new transactions, also of later clients, and return whether none is open.
+
+        The sessions on the backends `admitted_pids` may each start one transaction during the
+        call. After a True, nothing starts before the next call or `resume_tenant`. No client is
+        disconnected.
+        """
+
+    def resume_tenant(self, tenant: str) -> None: ...
+
+    def set_target(self, target: Target) -> None:
+        """Apply a new pool mode, lease, primary or copy. A pause continues.
+
+        A new primary or copy closes the former backends, and ends the sessions that use them.
+        """
+
+    def close_backends(self, tenant: str) -> None:
+        """Forget the tenant's target as in `set_target`, while no successor is known."""
+
+    async def remove_tenant(self, tenant: str) -> None:
+        """Disconnect the tenant's clients, and return once it has no backend."""
