@@ -1,18 +1,28 @@
 """What an agent runs while it is the primary in one generation."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
-from dataclasses import replace
+import contextlib
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from dataclasses import dataclass, replace
 from functools import partial
-from typing import Any
+from typing import Any, Self
 
 from tenantshift.concurrency.periodic import PeriodicTask, run_periodic_tasks
+from tenantshift.handoff.held_copies import POLL_INTERVAL_SECONDS
+from tenantshift.handoff.ledger_check import RequestVerdict
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.access.commands import RoleCommands
 from tenantshift.postgres.access.transfer import ProvideAccess
+from tenantshift.postgres.failover.election import Election
+from tenantshift.postgres.failover.instance_marker import mark_instance
 from tenantshift.postgres.failover.promotion_delay import PromotionDelayMonitor
-from tenantshift.postgres.failover.stale_primary import monitor_absent_standbys
+from tenantshift.postgres.failover.stale_primary import (
+    check_primary_is_current,
+    monitor_absent_standbys,
+)
+from tenantshift.postgres.fencing.closed_databases import admit_clients
 from tenantshift.postgres.monitors.blocked_drops import report_blocked_drops
+from tenantshift.postgres.monitors.etcd import PatroniEtcdMonitor
 from tenantshift.postgres.monitors.lost_clients import terminate_lost_clients
 from tenantshift.postgres.monitors.passwords import PasswordMonitor
 from tenantshift.postgres.monitors.patroni import PatroniMonitor
@@ -21,27 +31,68 @@ from tenantshift.postgres.monitors.preflight import Preflight
 from tenantshift.postgres.monitors.resources import STANDBY_INTERVAL_SECONDS, ResourceMonitor
 from tenantshift.postgres.moves.driver import PostgresDriver
 from tenantshift.postgres.moves.import_names import restore_original_names
+from tenantshift.postgres.moves.start_check import StartCheck
 from tenantshift.postgres.routing.cancellation import CancellationConfirmer
 from tenantshift.postgres.routing.directory import Directory
 from tenantshift.postgres.schema.relation_oids import FormerOidMonitor
 from tenantshift.postgres.sql.hosts import PrimaryHost
 from tenantshift.postgres.sql.plpgsql import install_plpgsql
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlBusyError
+from tenantshift.postgres.state.ledger_store import LedgerStore
+from tenantshift.postgres.state.pooler_client import PoolerClient
+from tenantshift.postgres.state.settings import AgentSettings
+from tenantshift.postgres.state.standbys import StandbyMonitor
+from tenantshift.postgres.transfer.export import ExportContext
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.protocol import poolers, postgres, preflight, role_lookup
 from tenantshift.protocol.cancellation import ConfirmCancellation
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.membership import ServerAssignment
+from tenantshift.protocol.network import Network
+
+
+@dataclass(frozen=True)
+class AgentContext:
+    """What all generations of one agent share."""
+
+    settings: AgentSettings
+    network: Network
+    service: ServerService
+    election: Election
+    poolers: PoolerClient
+    request_verdict: RequestVerdict
+    get_passwords: Callable[[], Mapping[str, str]]
+    get_connection_parameters: Callable[[], dict[str, Any]]
+
+
+async def _start_driver(
+    context: AgentContext, server: PostgresServer, host: PrimaryHost
+) -> PostgresDriver:
+    settings, service = context.settings, context.service
+    store = await LedgerStore.open(server)
+    standbys = StandbyMonitor(
+        settings.server, server, service.problems, lambda: store.ledger.state.limits
+    )
+    await standbys.start(len(host.other_hosts))
+    driver = PostgresDriver(
+        settings.name,
+        service,
+        store,
+        standbys,
+        ExportContext(server, context.network, context.poolers, settings.max_retained_wal_bytes),
+        context.get_passwords,
+        context.get_connection_parameters,
+    )
+    await driver.start()
+    return driver
 
 
 class AgentPrimary:
     def __init__(
-        self,
-        driver: PostgresDriver,
-        service: ServerService,
-        incarnation: int,
-        host: PrimaryHost,
-        get_connection_parameters: Callable[[], dict[str, Any]],
+        self, context: AgentContext, driver: PostgresDriver, host: PrimaryHost, incarnation: int
     ) -> None:
+        service = context.service
         self.driver = driver
         self.directory = Directory(driver, service)
         self.cancellations = CancellationConfirmer(driver.server)
@@ -50,14 +101,38 @@ class AgentPrimary:
             driver.server, driver.ledger, driver.names, self.directory.shards.invalidate
         )
         self.absent_roles = driver.lifecycle.roles.absent_roles
-        self.resources = ResourceMonitor(driver, service.problems, get_connection_parameters)
+        self.resources = ResourceMonitor(
+            driver, service.problems, context.get_connection_parameters
+        )
         self.promotion_delay = PromotionDelayMonitor(
             driver.server, host, self.directory.confirmer, service.problems
         )
         self.incarnation = incarnation
         self._host = host
         self._service = service
+        self._context = context
+        self._start_check = StartCheck(
+            driver, context.settings.server, incarnation, context.request_verdict
+        )
         self._stored_assignment: ServerAssignment | None = None
+
+    @classmethod
+    async def start(
+        cls, context: AgentContext, server: PostgresServer, host: PrimaryHost, incarnation: int
+    ) -> Self:
+        """Check the server that an election has just won, and admit its clients."""
+        # Again, because the generation's first commit has waited for a synchronous standby.
+        async with server.borrow_session() as session:
+            await check_primary_is_current(session, host)
+        primary = cls(context, await _start_driver(context, server, host), host, incarnation)
+        await primary._start_check.check_ledger(context.election)
+        async with server.borrow_session() as session:
+            await admit_clients(session)
+        await primary.driver.undo_freezes()
+        with contextlib.suppress(SqlBusyError):  # The next generation repeats it.
+            await mark_instance(server)
+        await primary.promotion_delay.start()
+        return primary
 
     async def run_tasks(self, agent_tasks: Iterable[PeriodicTask]) -> None:
         """Run this generation's periodic tasks and `agent_tasks` until the generation ends."""
@@ -80,7 +155,14 @@ class AgentPrimary:
         compare_standbys = partial(monitor_absent_standbys, server, host, driver.standbys)
         restore_names = partial(restore_original_names, driver, problems)
         terminate_clients = partial(terminate_lost_clients, server)
+        context = self._context
+        etcd = PatroniEtcdMonitor(context.network, context.settings.etcd_addresses, problems)
         return [
+            PeriodicTask(
+                "asking the catalog about undecided handoffs",
+                POLL_INTERVAL_SECONDS,
+                self._start_check.release_copies,
+            ),
             PeriodicTask("counting standbys", 0.5, driver.standbys.refresh_count),
             PeriodicTask(
                 "advancing the ledger's position", 0.5, driver.committer.cover_tenant_commits
@@ -110,6 +192,7 @@ class AgentPrimary:
                 "finding blocked drops", 2, partial(report_blocked_drops, server, problems)
             ),
             PeriodicTask("ending lost clients' transactions", 3, terminate_clients),
+            PeriodicTask("checking Patroni's etcd", 3, etcd.monitor_members),
             PeriodicTask("checking Patroni", 6, PatroniMonitor(host, problems).monitor_instances),
             PeriodicTask(
                 "measuring the standbys' disks",

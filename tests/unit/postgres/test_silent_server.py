@@ -13,7 +13,7 @@ from tenantshift.postgres.failover.peers import ProbeAgent
 )
 async def test_agent_lets_its_peer_ask_a_silent_server(silence_seconds, is_converting, is_leading):
     agent = Agent(mock.MagicMock(), mock.MagicMock(), mock.Mock(), dict)
-    agent._primary, agent._is_leading = mock.Mock(), True
+    agent._primary, agent._election.is_leading = mock.Mock(), True
     driver = agent._primary.driver
     driver.ledger.state.conversion_started = is_converting
     driver.server.confirmed_at = asyncio.get_running_loop().time() - silence_seconds
