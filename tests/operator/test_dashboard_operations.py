@@ -1,12 +1,10 @@
 """The dashboard's controls affect what their confirmations name."""
 
-import time
 from datetime import UTC, datetime, timedelta
 
 import pytest
 from playwright.sync_api import expect
 
-from tenantshift.orchestrator.consistency.attempts import MAX_TRANSIT_SECONDS
 from tenantshift.verification.polling import wait_until
 from tests.support.cluster import COPY_FAILPOINT
 from tests.support.dashboard import click_button, open_dashboard
@@ -144,9 +142,8 @@ def test_delayed_uncordon_does_not_undo_a_later_cordon(cluster, page, server):
     with page.expect_request("**/v1/uncordon*") as abandoned:
         click_button(page, f"Uncordon {server}")
     cluster.run_json("cordon", server)
-    time.sleep(MAX_TRANSIT_SECONDS)
 
-    assert page.request.fetch(abandoned.value).status == 503
+    assert page.request.fetch(abandoned.value).status == 412
     states = {view["name"]: view["state"] for view in cluster.run_json("servers")}
     assert states[server] == "cordoned"
 

@@ -146,7 +146,6 @@ def test_replaced_host_that_starts_alone_gets_the_ports_that_the_others_use(flee
     assert fleet.get_rpc_addresses("c") == expected
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only host b knows of the edit")
 def test_edit_of_a_stopped_host_is_not_applied_again(fleet):
     def write_fleet_file(max_tenants):
         servers = [build_server("db", "abc", max_tenants=max_tenants)]

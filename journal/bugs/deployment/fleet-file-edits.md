@@ -17,3 +17,5 @@ is issued again.
 
 **Test.** `tests/unit/launcher/test_edits.py`; `tests/operator/test_fleet_edits.py`:
 `test_each_edit_of_a_limit_is_applied_once`, `test_edit_can_be_reverted_after_a_wait_has_been_interrupted`.
+
+**Outcome.** The catalog now [stores the last applied edit](../../design/admin-revisions.md), and the expected failure is an ordinary test.

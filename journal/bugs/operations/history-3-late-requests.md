@@ -26,3 +26,5 @@ between the last check and an RPC is not detected, nor a shorter delay, nor one 
 A late request without the header has the same bytes as a new one on an idle connection, so no server can refuse it.
 
 **Test.** `tests/operator/test_abandoned_requests.py`, `tests/operator/test_dashboard_operations.py`, `tests/unit/orchestrator/test_concurrent_requests.py`.
+
+**Outcome.** [Revisions and tickets](../../design/admin-revisions.md) replaced the time header. A request that discards data needs `If-Match`.

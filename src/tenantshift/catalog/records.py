@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from tenantshift.protocol.admin import ServerSpec
 from tenantshift.protocol.errors import FailureCause
 from tenantshift.protocol.membership import PostgresHosts, ReplicaConfiguration
 from tenantshift.protocol.problems import Problem
@@ -44,6 +45,7 @@ class ServerRecord(Record, frozen=True, kw_only=True):
     configuration: ReplicaConfiguration
     limits: ServerLimits
     labels: dict[str, str] = {}
+    declared: ServerSpec | None = None  # the last edit of a fleet file that was applied
     incarnation: int = 1
     erasable_incarnation: int = 0
     erasure_identity: str | None = None  # of the catalog that ended `erasable_incarnation`

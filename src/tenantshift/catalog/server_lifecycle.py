@@ -91,16 +91,39 @@ def merge_labels(
     return labels
 
 
-def update_server(transaction: RecordTransaction, name: str, update: ServerUpdate) -> None:
-    """Change labels at once. New limits are pending until the server accepts them."""
+def omit_applied_edits(update: ServerUpdate, applied: ServerSpec | None) -> ServerUpdate:
+    """Return a fleet file's `update` without the changes that its `applied` edit already had."""
+    if update.declared is None or applied is None:
+        return update
+    limits = {
+        field: None
+        for field in ServerLimits.__struct_fields__
+        if getattr(update.declared, field) == getattr(applied, field)
+    }
+    return replace(
+        update,
+        **limits,
+        set_labels=dict(update.set_labels.items() - applied.labels.items()),
+        remove_labels=[key for key in update.remove_labels if key in applied.labels],
+    )
+
+
+def update_server(transaction: RecordTransaction, name: str, update: ServerUpdate) -> ServerUpdate:
+    """Change labels at once. New limits are pending until the server accepts them.
+
+    Returns the part of `update` that was not skipped.
+    """
     server, capacity = read_server(transaction, name)
-    updated = replace(server, labels=merge_labels(server, update.set_labels, update.remove_labels))
+    update = omit_applied_edits(update, server.declared)
+    labels = merge_labels(server, update.set_labels, update.remove_labels)
+    updated = replace(server, labels=labels, declared=update.declared or server.declared)
     requested_limits = server.pending_limits or server.limits
     if (limits := override_limits(requested_limits, update)) != requested_limits:
         _check_limits_cover_usage(server, capacity, limits)
         updated = replace(updated, pending_limits=limits)
     if updated != server:
         write_server(transaction, updated)
+    return update
 
 
 def remove_server(

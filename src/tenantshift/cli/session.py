@@ -153,11 +153,18 @@ class CommandSession:
         if not assume_yes and _is_interactive():
             typer.confirm(question, abort=True, err=True)
 
+    def confirm_current_state(self, question: str, *, assume_yes: bool) -> None:
+        """Like `confirm_action`, but the answer lapses if another request changes its subject."""
+        self.confirm_action(question, assume_yes=assume_yes)
+        if not assume_yes and _is_interactive():
+            for client in self.fleet.regions.values():
+                client.keeps_revision = True
+
     def confirm_data_loss(self, question: str, *, assume_yes: bool) -> None:
-        """Like `confirm_action`, but a script must pass --yes."""
+        """Like `confirm_current_state`, but a script must pass --yes."""
         if not (assume_yes or _is_interactive()):
             raise InvalidRequestError(f"this can lose data, so pass --yes to confirm: {question}")
-        self.confirm_action(question, assume_yes=assume_yes)
+        self.confirm_current_state(question, assume_yes=assume_yes)
 
     def run_view(self, print_view: Callable[[], None], *, watch: bool) -> None:
         """Call `print_view` once, or with `watch` repeatedly until interrupted."""

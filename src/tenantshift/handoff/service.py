@@ -18,6 +18,7 @@ from tenantshift.handoff.primary import Primary
 from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.handoff.source import Source
 from tenantshift.handoff.target import Target
+from tenantshift.handoff.tickets import Tickets
 from tenantshift.protocol import commands
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import (
@@ -49,6 +50,7 @@ class _Handlers:
         self.source = Source(primary, environment, held_copies)
         self.target = Target(primary, self.copies)
         self.administration = Administration(primary, self.copies, run_hook)
+        self.tickets = Tickets(environment.random)
 
 
 _ROUTES: dict[type, Callable[[_Handlers], Callable[[Any], Awaitable[Any]]]] = {
@@ -67,6 +69,7 @@ _ROUTES: dict[type, Callable[[_Handlers], Callable[[Any], Awaitable[Any]]]] = {
     commands.ActivateImport: lambda handlers: handlers.target.activate_import,
     commands.DiscardImport: lambda handlers: handlers.target.discard_import,
     commands.RevokeImport: lambda handlers: handlers.target.revoke_import,
+    commands.IssueTicket: lambda handlers: handlers.tickets.issue_ticket,
     commands.SetLimits: lambda handlers: handlers.administration.set_limits,
     commands.PruneFloors: lambda handlers: handlers.administration.prune_floors,
     commands.WitnessChange: lambda handlers: handlers.administration.witness_change,
@@ -180,6 +183,8 @@ class ServerService:
                 f"request for server={request.server} incarnation={request.incarnation} reached "
                 f"server={self._server} incarnation={primary.incarnation}"
             )
+        if request.ticket is not None:
+            self._get_handlers().tickets.check_ticket(request.ticket)
         if isinstance(request, commands.Command):
             primary.driver.ledger.check_catalog(request.catalog)
             primary.activations.observe_release(request.released_revision)

@@ -13,7 +13,6 @@ import psutil
 
 from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.launcher.layout import Deployment, Layout, ProcessSpec
-from tenantshift.launcher.peers import fetch_host_states
 from tenantshift.launcher.process_specs import build_process_specs
 from tenantshift.launcher.processes import (
     describe_exit,
@@ -24,8 +23,6 @@ from tenantshift.launcher.processes import (
 from tenantshift.launcher.registration import (
     build_server_spec,
     describe_server_problem,
-    find_latest_edit,
-    include_applied_edits,
     register_server,
 )
 from tenantshift.launcher.state import (
@@ -36,7 +33,7 @@ from tenantshift.launcher.state import (
     StateDirectory,
     write_json_file,
 )
-from tenantshift.protocol.admin import RegionView, ServerSpec, ServerView
+from tenantshift.protocol.admin import RegionView, ServerView
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError, RefusedError
 from tenantshift.protocol.postgres import OWNER_ROLE
 from tenantshift.protocol.types import ServerState
@@ -236,29 +233,10 @@ class Cluster:
         spec = build_server_spec(server)
         previous = self._deployment.registered_servers.get(server.name)
         may_create = previous is None or time.monotonic() > self._recovery_deadline
-        client = self._clients[server.region]
-        if previous and previous != spec:
-            self._register_edit(client, spec, previous, may_create)
-        else:
-            register_server(client, spec, previous, may_create=may_create)
+        register_server(self._clients[server.region], spec, previous, may_create=may_create)
         if previous != spec:  # Saved now, because the wait for health may time out.
             self._deployment.registered_servers[server.name] = spec
             write_json_file(self._state.deployment_file, self._deployment)
-
-    def _register_edit(
-        self, client: AdminClient, spec: ServerSpec, previous: ServerSpec, may_create: bool
-    ) -> None:
-        """Repeating another host's edit would undo a `server set` that has followed it."""
-        hosts = fetch_host_states(self._state, self._deployment).values()
-        count, latest = find_latest_edit(spec.name, hosts)
-        own_count = self._deployment.edit_counts.get(spec.name, 0)
-        if latest and count > own_count:
-            previous = include_applied_edits(previous, latest, spec)
-        register_server(client, spec, previous, may_create=may_create)
-        if previous != spec:
-            self._deployment.edit_counts[spec.name] = max(count, own_count) + 1
-        elif latest == spec:
-            self._deployment.edit_counts[spec.name] = count
 
     def _check_server(self, server: ServerConfig) -> str | None:
         client, path = self._clients[server.region], f"/v1/servers/{server.name}"

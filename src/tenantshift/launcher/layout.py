@@ -41,7 +41,6 @@ class Deployment(msgspec.Struct, kw_only=True):
     secrets_directory: str | None = None  # at that command, if it had `--host`
     secrets_digest: str | None = None  # of the files that were last installed from it
     registered_servers: dict[str, ServerSpec] = {}  # as last sent to the catalog
-    edit_counts: dict[str, int] = {}  # by server: orders the hosts' `registered_servers`
     ports: dict[str, dict[str, int]] = {}  # by host address, then by PROCESS/PORT_NAME
 
 

@@ -38,7 +38,6 @@ def fetch_host_states(state: StateDirectory, deployment: Deployment) -> dict[str
     fleet, hosts = deployment.fleet, _list_peers(deployment)
     request = ReadHostState(
         [h.address or h.name for h in fleet.hosts if h in hosts or h.name == deployment.host],
-        [server.name for server in fleet.servers if deployment.host in server.hosts],
     )
     addresses = {
         host.name: format_host_state_address(fleet, host.address or host.name)

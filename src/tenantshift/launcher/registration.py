@@ -1,7 +1,5 @@
 """Registers a fleet file's servers in the catalog, and judges whether they are ready."""
 
-from collections.abc import Iterable
-
 import msgspec
 
 from tenantshift.launcher.fleet import ServerConfig
@@ -10,7 +8,6 @@ from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import NotFoundError
 from tenantshift.protocol.server_problems import find_health_problem
 from tenantshift.runtime.admin_client import AdminClient
-from tenantshift.runtime.host_state import HostState
 
 
 def build_server_spec(server: ServerConfig) -> ServerSpec:
@@ -32,31 +29,8 @@ def build_server_update(previous: ServerSpec, current: ServerSpec) -> ServerUpda
         **limits,
         set_labels=dict(current.labels.items() - previous.labels.items()),
         remove_labels=sorted(previous.labels.keys() - current.labels.keys()),
+        declared=current,
     )
-
-
-def find_latest_edit(name: str, hosts: Iterable[HostState]) -> tuple[int, ServerSpec | None]:
-    """Return the server's highest edit count on `hosts`, and what that edit registered."""
-    latest = max(hosts, key=lambda host: host.edit_counts.get(name, 0), default=HostState())
-    if count := latest.edit_counts.get(name, 0):
-        return count, msgspec.convert(latest.registered_servers.get(name), ServerSpec | None)
-    return 0, None
-
-
-def include_applied_edits(previous: ServerSpec, latest: ServerSpec, spec: ServerSpec) -> ServerSpec:
-    """Return `previous` with those values of `spec` that another host has already registered."""
-    values = {
-        name: value
-        for name, value in msgspec.structs.asdict(spec).items()
-        if value == getattr(latest, name)
-    }
-    labels = {
-        key: value
-        for key in previous.labels.keys() | spec.labels.keys()
-        for source in [spec if spec.labels.get(key) == latest.labels.get(key) else previous]
-        if (value := source.labels.get(key)) is not None
-    }
-    return msgspec.structs.replace(previous, **values | {"labels": labels})
 
 
 def register_server(

@@ -19,7 +19,6 @@ from tenantshift.protocol.windows import check_windows
 
 ACTOR_HEADER = "Tenantshift-Actor"
 ACCESS_HEADER = "Tenantshift-Access"  # in a response: `admin` or `read-only`
-TIME_HEADER = "Tenantshift-Time"  # the orchestrator's Unix time when the message was sent
 MAX_PAGE_SIZE = 10_000
 MAX_BATCH_SIZE = 5_000
 MAX_LABEL_COUNT = 64
@@ -109,7 +108,11 @@ class ServerSpec(Input, frozen=True, kw_only=True):
 
 
 class ServerUpdate(Input, frozen=True, kw_only=True):
-    """Changes to a server. A null field keeps its value. A `byte_budget` of 0 removes it."""
+    """Changes to a server. A null field keeps its value. A `byte_budget` of 0 removes it.
+
+    `up` sets `declared` to the server's entry in the fleet file. A change is then skipped if the
+    last such entry already had it, so that another host's `up` does not undo a later change.
+    """
 
     file_budget: PositiveCount | None = None
     byte_budget: Count | None = None
@@ -121,6 +124,7 @@ class ServerUpdate(Input, frozen=True, kw_only=True):
     allow_degraded_evacuation: bool | None = None
     set_labels: Labels = {}
     remove_labels: Annotated[list[LabelText], Meta(max_length=64)] = []
+    declared: ServerSpec | None = None
 
 
 class RequestAttempt(Input, frozen=True, kw_only=True):

@@ -37,6 +37,13 @@ class ServerRequest(Request[ReplyT], frozen=True, kw_only=True):
 
     server: str
     incarnation: int
+    ticket: str | None = None  # from `IssueTicket`
+
+
+class IssueTicket(ServerRequest[str], frozen=True):
+    """A request with the returned ticket is refused once another is issued for `subject`."""
+
+    subject: str
 
 
 class Command(ServerRequest[ReplyT], frozen=True, kw_only=True):

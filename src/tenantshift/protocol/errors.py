@@ -151,6 +151,17 @@ class PreconditionFailedError(RefusedError):
     http_status = 412
 
 
+class StaleRevisionError(PreconditionFailedError):
+    """An admin request's `If-Match` predates another request for one of its subjects."""
+
+    code = "stale_revision"
+
+
+class PreconditionRequiredError(RefusedError):
+    code = "precondition_required"
+    http_status = 428
+
+
 class StaleEpochError(RefusedError):
     """The server has no usable copy at the request's epoch, or the epoch is below its floor."""
 

@@ -15,10 +15,11 @@ import msgspec
 from tenantshift.protocol.errors import (
     TRANSIENT_ERRORS,
     NotFoundError,
+    StaleRevisionError,
     TenantshiftError,
     UnavailableError,
 )
-from tenantshift.runtime.admin_transport import HttpTransport
+from tenantshift.runtime.admin_transport import HttpReply, HttpTransport
 
 T = TypeVar("T")
 PageT = TypeVar("PageT", bound="_Page")
@@ -57,6 +58,9 @@ class AdminClient:
         self.urls = urls
         self.read_retry_seconds = READ_RETRY_SECONDS
         self.transport = transport
+        self.keeps_revision = False
+        """Set once a user has confirmed a change for the state that was last read."""
+        self._etag: str | None = None
         self._probes: dict[str, Future[str]] = {}  # by URL
         self._reply_times: dict[str, float] = {}  # by URL
         self._preferred_url: str | None = None
@@ -91,22 +95,36 @@ class AdminClient:
         """Send an idempotent request, and repeat it until `deadline` while it fails.
 
         A request can run for minutes, so the default deadline counts from the first failure.
+        A change has the last ETag as `If-Match`, so it cannot follow a later request once this
+        call has ended. Until then it is concurrent with others, and is repeated after a conflict.
         """
         encoded_body = None if body is None else msgspec.json.encode(body)
         paths = _generate_attempt_paths(method, path)
         delay_seconds = 0.05
         while True:
             try:
-                reply = self._send_to_any(method, paths, encoded_body)
-                return msgspec.json.decode(reply or b"null", type=reply_type)
-            except UnavailableError:
+                if_match = None if method == "GET" else self._etag or self._fetch_etag()
+                reply = self._send_to_any(method, paths, encoded_body, if_match)
+                if method != "GET" or not self.keeps_revision:
+                    self._etag = reply.etag
+                return msgspec.json.decode(reply.body or b"null", type=reply_type)
+            except (UnavailableError, StaleRevisionError) as error:
+                if isinstance(error, StaleRevisionError):
+                    if self.keeps_revision:
+                        raise
+                    self._etag = None
                 deadline = deadline or time.monotonic() + DEFAULT_RETRY_SECONDS
                 if time.monotonic() >= deadline:
                     raise
             time.sleep(delay_seconds)
             delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
 
-    def _send_to_any(self, method: str, paths: Iterator[str], body: bytes | None) -> bytes:
+    def _fetch_etag(self) -> str | None:
+        return self._send_to_any("GET", itertools.repeat("/v1/regions"), None, None).etag
+
+    def _send_to_any(
+        self, method: str, paths: Iterator[str], body: bytes | None, if_match: str | None
+    ) -> HttpReply:
         """Try each running orchestrator once: one of them may be cut off from the catalog."""
         untried_urls = list(self.urls)
         failure = ""
@@ -117,7 +135,7 @@ class AdminClient:
                 failure = failure or f"region {self.region} is unavailable ({error})"
                 break
             try:
-                return self._send_while_live(method, url, next(paths), body)
+                return self._send_while_live(method, url, next(paths), body, if_match)
             except TRANSIENT_ERRORS as error:
                 failure = f"region {self.region}: {error}"
                 untried_urls.remove(url)
@@ -158,10 +176,14 @@ class AdminClient:
     def _is_reply_old(self, url: str) -> bool:
         return time.monotonic() > self._reply_times[url] + PROBE_REUSE_SECONDS
 
-    def _send_while_live(self, method: str, url: str, path: str, body: bytes | None) -> bytes:
+    def _send_while_live(
+        self, method: str, url: str, path: str, body: bytes | None, if_match: str | None
+    ) -> HttpReply:
         """An audit can take minutes, so probes detect a failure, not the request's timeout."""
         send_request = self.transport.send_request
-        reply = start_thread(send_request, method, url, path, body, REQUEST_TIMEOUT_SECONDS)
+        reply = start_thread(
+            send_request, method, url, path, body, REQUEST_TIMEOUT_SECONDS, if_match
+        )
         while not wait([reply], PROBE_INTERVAL_SECONDS).done:
             self.transport.check_health(url)
         return reply.result()

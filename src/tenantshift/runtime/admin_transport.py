@@ -3,7 +3,6 @@
 It uses `http.client` because importing aiohttp would triple the start-up time of a command.
 """
 
-import contextlib
 import http.client
 import itertools
 import os
@@ -13,11 +12,12 @@ import threading
 import time
 import weakref
 from collections import defaultdict
+from typing import NamedTuple
 from urllib.parse import quote, urlsplit
 
 import msgspec
 
-from tenantshift.protocol.admin import ACTOR_HEADER, TIME_HEADER, ErrorView
+from tenantshift.protocol.admin import ACTOR_HEADER, ErrorView
 from tenantshift.protocol.errors import (
     InvalidRequestError,
     OutcomeUnknownError,
@@ -29,6 +29,11 @@ from tenantshift.protocol.errors import (
 
 PROBE_TIMEOUT_SECONDS = 3.0
 CONNECTION_REUSE_SECONDS = 1.0
+
+
+class HttpReply(NamedTuple):
+    body: bytes
+    etag: str | None
 
 
 class _ConnectionPool:
@@ -73,7 +78,6 @@ class HttpTransport:
             self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
         except OSError as error:
             raise InvalidRequestError(f"cannot use {ca_file=}: {error.strerror}") from None
-        self._clock_offsets: dict[str, float] = {}  # by URL: its Unix time minus `monotonic()`
         self._pool = _ConnectionPool()
         weakref.finalize(self, self._pool.close)
 
@@ -83,26 +87,26 @@ class HttpTransport:
         return url
 
     def send_request(
-        self, method: str, url: str, path: str, body: bytes | None, timeout_seconds: float
-    ) -> bytes:
+        self,
+        method: str,
+        url: str,
+        path: str,
+        body: bytes | None,
+        timeout_seconds: float,
+        if_match: str | None = None,
+    ) -> HttpReply:
         parts = urlsplit(url)
         connection = self._pool.take_connection(url) or (
             http.client.HTTPSConnection(parts.netloc, timeout=timeout_seconds, context=self._tls)
             if parts.scheme == "https"
             else http.client.HTTPConnection(parts.netloc, timeout=timeout_seconds)
         )
-        headers = dict(self._headers)
-        if method != "GET" and url in self._clock_offsets:
-            headers[TIME_HEADER] = f"{time.monotonic() + self._clock_offsets[url]:.3f}"
+        headers = self._headers | ({"If-Match": if_match} if if_match else {})
         try:
             if connection.sock:
                 connection.sock.settimeout(timeout_seconds)
             connection.request(method, parts.path.rstrip("/") + path, body, headers)
             response = connection.getresponse()
-            with contextlib.suppress(ValueError):  # Earlier releases and proxies send no time.
-                self._clock_offsets[url] = (
-                    float(response.getheader(TIME_HEADER, "")) - time.monotonic()
-                )
             contents = response.read()
         except ssl.SSLCertVerificationError as error:
             connection.close()
@@ -118,7 +122,7 @@ class HttpTransport:
             connection.close()
         if response.status >= 300:
             raise _decode_error(url, response, contents)
-        return contents
+        return HttpReply(contents, response.getheader("ETag"))
 
 
 def _decode_error(url: str, response: http.client.HTTPResponse, body: bytes) -> TenantshiftError:

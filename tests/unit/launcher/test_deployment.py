@@ -104,7 +104,9 @@ def test_changing_the_region_of_a_server_is_refused(tmp_path):
 def test_update_has_only_the_edited_keys():
     previous = ServerSpec(name="db-0", file_budget=10, labels={"a": "1", "b": "1", "c": "1"})
     current = ServerSpec(name="db-0", file_budget=20, labels={"a": "1", "b": "2"})
-    expected = ServerUpdate(file_budget=20, set_labels={"b": "2"}, remove_labels=["c"])
+    expected = ServerUpdate(
+        file_budget=20, set_labels={"b": "2"}, remove_labels=["c"], declared=current
+    )
     assert build_server_update(previous, current) == expected
 
 

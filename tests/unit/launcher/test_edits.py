@@ -1,9 +1,10 @@
 import pytest
 from msgspec.structs import replace
 
+from tenantshift.catalog.server_lifecycle import omit_applied_edits
 from tenantshift.launcher.certificates import has_certificate_for
 from tenantshift.launcher.fleet import NetworkConfig
-from tenantshift.launcher.registration import build_server_update, include_applied_edits
+from tenantshift.launcher.registration import build_server_update
 from tenantshift.launcher.secret_files import issue_host_secrets
 from tenantshift.protocol.admin import ServerSpec, ServerUpdate
 from tenantshift.protocol.errors import InvalidRequestError
@@ -22,7 +23,7 @@ def test_update_omits_what_another_host_has_registered():
     previous = ServerSpec(name="db", labels={"a": "1", "b": "1", "c": "1"})
     latest = ServerSpec(name="db", max_tenants=5, file_budget=6, labels={"a": "2", "c": "1"})
     spec = ServerSpec(name="db", max_tenants=5, load_weight=2, labels={"a": "2", "d": "1"})
-    update = build_server_update(include_applied_edits(previous, latest, spec), spec)
+    update = replace(omit_applied_edits(build_server_update(previous, spec), latest), declared=None)
     assert update == ServerUpdate(load_weight=2, set_labels={"d": "1"}, remove_labels=["c"])
 
 

@@ -1,11 +1,17 @@
 """An admin request checks its conditions in the transaction that acts on them."""
 
+import asyncio
+import contextvars
+from unittest import mock
+
 import pytest
 
+from tenantshift.orchestrator.consistency import attempts
+from tenantshift.orchestrator.consistency.revisions import RequestScope
 from tenantshift.orchestrator.recovery import lost_server
 from tenantshift.protocol import admin
 from tenantshift.protocol.commands import GetCatalogVersion
-from tenantshift.protocol.errors import RefusedError, UnavailableError
+from tenantshift.protocol.errors import RefusedError, StaleRevisionError, UnavailableError
 from tenantshift.protocol.recovery import LossDeclaration
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import CopyId
@@ -103,3 +109,56 @@ async def test_tenant_that_arrives_during_a_loss_declaration_is_kept(region, mon
     declaration = LossDeclaration(incarnation=1, tenants=["t1"])
     with pytest.raises(RefusedError, match="has changed"):
         await region.call_with_core(lost_server.declare_server_lost, "db-1", declaration)
+
+
+def guard_request(api, subject, if_match=None):
+    scope, count = RequestScope([subject], if_match), api.core.leases.renewal_count
+    return api.request_fence.guard_request(admin.RequestAttempt(), count, lambda: None, scope)
+
+
+async def accept_request(api, subject, if_match=None):
+    async with guard_request(api, subject, if_match) as etag:
+        return etag
+
+
+@simulate
+async def test_etag_does_not_recur_after_a_catalog_rollback(region):
+    disk = region.fleet.catalog.snapshot_disk()
+    lost_etag = await region.fleet.call_admin(lambda api: accept_request(api, "a"))
+    region.restart_catalog(disk)
+    await asyncio.sleep(30)
+    assert await region.fleet.call_admin(lambda api: accept_request(api, "a")) != lost_etag
+    with pytest.raises(StaleRevisionError):
+        await region.fleet.call_admin(lambda api: accept_request(api, "a", lost_etag))
+
+
+@simulate
+async def test_conditional_request_stops_once_a_later_one_has_its_subject(region):
+    async def cordon_slowly(api):
+        context = contextvars.copy_context()  # The other requests run outside this guard.
+        async with guard_request(api, "a", await api.request_fence.read_etag()):
+            for server, subject in (("db-0", "b"), ("db-1", "a")):
+                await asyncio.create_task(accept_request(api, subject), context=context.copy())
+                await api.servers.cordon_servers([server])
+
+    with pytest.raises(UnavailableError, match="later request"):
+        await region.fleet.call_admin(cordon_slowly)
+    servers = await region.call("servers.list_servers")
+    assert [server.state for server in servers] == ["cordoned", "active", "active"]
+
+
+@simulate
+async def test_server_refuses_a_change_that_was_overtaken_after_its_last_check(region):
+    async def send_both_changes(api):
+        request = GetCatalogVersion(server="db-0", incarnation=1)
+
+        async def pause_after_check(core):
+            with mock.patch.object(attempts, "check_request_is_current", mock.AsyncMock()):
+                await attempts.send_change(core, request, "t0")
+
+        with mock.patch.object(attempts, "check_request_is_current", pause_after_check):
+            await attempts.send_change(api.core, request, "t1")
+            with pytest.raises(UnavailableError, match="overtaken"):
+                await attempts.send_change(api.core, request, "t0")
+
+    await region.fleet.call_admin(send_both_changes)

@@ -212,6 +212,6 @@ def delete_tenant(session: CommandSession, name: TenantArgument, yes: YesOption 
     except NotFoundError:
         return session.print_result({"name": name}, f"Tenant {name} does not exist.")
     question = f"Permanently delete {name} ({format_bytes(tenant.size_bytes)} on {tenant.server})?"
-    session.confirm_action(question, assume_yes=yes)
+    session.confirm_current_state(question, assume_yes=yes)
     client.delete(f"/v1/tenants/{name}?epoch={tenant.epoch}")
     return session.print_result({"name": name}, f"Deleted tenant {name}.")

@@ -6,11 +6,10 @@ const TOKEN_KEY = "tenantshift-token";
 const TOKEN_PATTERN = /^[!-~]+$/;
 const READ_TIMEOUT_MS = 5000;
 const CHANGE_TIMEOUT_MS = 30_000;
-const TIME_HEADER = "Tenantshift-Time";
-const CLOCK_SAMPLE_COUNT = 16;
 
-/** By region: recent samples of its Unix time minus this page's monotonic time, in seconds. */
-const clockOffsets = new Map();
+/** By region: the ETag of the answered request that started last, which a change sends as If-Match. */
+const revisions = new Map();
+let requestCount = 0;
 
 export const session = { localRegion: null, localUrls: [], isReadOnly: false };
 
@@ -49,17 +48,9 @@ export async function listRegions() {
   return [...new Set([...Object.keys(directory.urls), directory.region])];
 }
 
-/** Dates a request by the region's clock, so that the region can refuse it if it arrives late. */
-function buildTimeHeader(region) {
-  if (!clockOffsets.has(region)) return {};
-  const offset = Math.max(...clockOffsets.get(region)); // The fastest response has the least error.
-  return { [TIME_HEADER]: (performance.now() / 1000 + offset).toFixed(3) };
-}
-
-function recordClockOffset(region, response) {
-  if (!response.headers.has(TIME_HEADER)) return;
-  const offset = Number(response.headers.get(TIME_HEADER)) - performance.now() / 1000;
-  clockOffsets.set(region, [...(clockOffsets.get(region) ?? []), offset].slice(-CLOCK_SAMPLE_COUNT));
+function recordRevision(region, response, requestNumber) {
+  const etag = response.headers.get("ETag");
+  if (etag && requestNumber > (revisions.get(region)?.requestNumber ?? 0)) revisions.set(region, { etag, requestNumber });
 }
 
 export async function callApi(region, path, method = "GET", body = undefined) {
@@ -67,6 +58,7 @@ export async function callApi(region, path, method = "GET", body = undefined) {
   if (!TOKEN_PATTERN.test(token)) return showSignIn(token);
   const isLocal = region === session.localRegion;
   const timeoutMs = method === "GET" ? READ_TIMEOUT_MS : CHANGE_TIMEOUT_MS;
+  const requestNumber = ++requestCount;
   let response, reply;
   try {
     response = await fetch(`${isLocal ? "" : `regions/${region}/`}v1/${path}`, {
@@ -77,11 +69,11 @@ export async function callApi(region, path, method = "GET", body = undefined) {
         Authorization: `Bearer ${token}`,
         "Content-Type": "application/json",
         "Tenantshift-Actor": "dashboard",
-        ...buildTimeHeader(region),
+        ...(method !== "GET" && revisions.has(region) && { "If-Match": revisions.get(region).etag }),
       },
       signal: AbortSignal.timeout(timeoutMs),
     });
-    recordClockOffset(region, response);
+    recordRevision(region, response, requestNumber);
     reply = await response.json();
   } catch {
     const outcome = method === "GET" ? "" : ", so the request's outcome is unknown";

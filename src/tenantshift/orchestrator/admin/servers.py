@@ -85,7 +85,7 @@ class ServerAdmin:
     async def update_server(self, name: str, update: admin.ServerUpdate) -> admin.ServerView:
         """New limits take effect once the server, which knows its exact usage, accepts them."""
         request = partial(server_lifecycle.update_server, name=name, update=update)
-        await self._core.catalog.transact(get_lifecycle_keys(name), request)
+        update = await self._core.catalog.transact(get_lifecycle_keys(name), request)
         server = await self._wait_while_available(name, lambda server: bool(server.pending_limits))
         if not server.pending_limits and override_limits(server.limits, update) != server.limits:
             raise RefusedError(f"server {name} refused the limits: its usage exceeds a new budget")

@@ -27,7 +27,6 @@ from tenantshift.orchestrator.api.dashboard_routes import (
 )
 from tenantshift.orchestrator.api.dispatch import (
     BODY_BUDGET,
-    add_time_header,
     build_json_response,
     dispatch_request,
     encode_errors,
@@ -105,7 +104,6 @@ def _build_application(
 ) -> web.Application:
     application = web.Application(middlewares=[encode_errors], client_max_size=MAX_REQUEST_BYTES)
     application[BODY_BUDGET] = BodyBudget(MAX_TOTAL_BODY_BYTES)
-    application.on_response_prepare.append(add_time_header)
     router = application.router
     for route in ROUTES:
         handler = functools.partial(dispatch_request, route, context, process.get_credentials)

@@ -9,7 +9,7 @@ from aiohttp import web
 from tenantshift import dashboard
 from tenantshift.orchestrator.api.authorization import authorize_request
 from tenantshift.orchestrator.api.dispatch import check_client_connected, read_body
-from tenantshift.protocol.admin import ACTOR_HEADER, TIME_HEADER
+from tenantshift.protocol.admin import ACTOR_HEADER
 from tenantshift.protocol.errors import NotFoundError, OutcomeUnknownError
 from tenantshift.runtime.credentials import Credentials
 
@@ -65,7 +65,7 @@ class RegionProxy:
             params=request.query,
             headers={
                 name: request.headers[name]
-                for name in ("Authorization", ACTOR_HEADER, TIME_HEADER)
+                for name in ("Authorization", ACTOR_HEADER, "If-Match")
                 if name in request.headers
             },
             data=request_body,
@@ -73,6 +73,6 @@ class RegionProxy:
         ) as response:
             body = await response.read()
         forwarded = web.Response(status=response.status, body=body, content_type="application/json")
-        if TIME_HEADER in response.headers:
-            forwarded.headers[TIME_HEADER] = response.headers[TIME_HEADER]
+        if "ETag" in response.headers:
+            forwarded.headers["ETag"] = response.headers["ETag"]
         return forwarded

@@ -19,11 +19,11 @@ from tenantshift.orchestrator.api.authorization import authorize_request
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.event_log import record_event
 from tenantshift.orchestrator.api.other_regions import CALLER_HEADER
+from tenantshift.orchestrator.api.preconditions import build_request_scope, parse_if_match
 from tenantshift.orchestrator.api.routes import HttpRoute
 from tenantshift.protocol.admin import (
     ACCESS_HEADER,
     ACTOR_HEADER,
-    TIME_HEADER,
     ErrorView,
     EventView,
     RequestAttempt,
@@ -34,6 +34,7 @@ from tenantshift.protocol.errors import (
     NotFoundError,
     OutcomeUnknownError,
     OverloadedError,
+    StaleRevisionError,
     TenantshiftError,
     UnavailableError,
 )
@@ -74,16 +75,11 @@ def check_client_connected(request: web.Request) -> None:
     raise UnavailableError("the client closed its connection, so its request was stopped")
 
 
-async def add_time_header(_request: web.Request, response: web.StreamResponse) -> None:
-    """Let the client date its next change by this clock. A forwarded response has its own."""
-    response.headers.setdefault(TIME_HEADER, f"{time.time():.3f}")
-
-
-def _measure_transit_seconds(request: web.Request, received_at: float) -> float:
+async def _read_etag(context: AdminContext) -> str:
     try:
-        return received_at - float(request.headers.get(TIME_HEADER, received_at))
-    except ValueError:
-        raise InvalidRequestError(f"{TIME_HEADER} must be a Unix time in seconds") from None
+        return await context.get_services().request_fence.read_etag()
+    except UnavailableError:  # A few routes answer without a catalog.
+        return '"unavailable"'
 
 
 @web.middleware
@@ -139,18 +135,20 @@ async def dispatch_request(
     renewal_count = services.core.leases.renewal_count if services else 0
     arguments, attempt = await _parse_arguments(route, request, token.id)
     received_at = time.time()
-    transit_seconds = _measure_transit_seconds(request, received_at)
+    if_match = parse_if_match(route, request.headers.get("If-Match"))
     outcome = OutcomeUnknownError.code
     try:
         if services:
             check_client = partial(check_client_connected, request)
+            scope = await build_request_scope(services.core, route, arguments, if_match)
             async with services.request_fence.guard_request(
-                attempt, renewal_count, check_client, transit_seconds
-            ):
+                attempt, renewal_count, check_client, scope
+            ) as etag:
                 reply = await route.handler(
                     replace(context, get_services=lambda: services), **arguments
                 )
         else:
+            etag = await _read_etag(context)
             reply = await route.handler(context, **arguments)
         outcome = "ok"
     except Exception as cause:
@@ -158,8 +156,9 @@ async def dispatch_request(
         outcome = error.code
         raise error from None
     finally:
-        # A client repeats an unavailable request, so recording it would only add duplicates.
-        if not route.is_read_only and outcome != UnavailableError.code:
+        # A client repeats these requests, so recording them would only add duplicates.
+        is_repeated = outcome in (UnavailableError.code, StaleRevisionError.code)
+        if not route.is_read_only and not is_repeated:
             event = EventView(
                 time=datetime.fromtimestamp(received_at, UTC),
                 region=context.region,
@@ -172,6 +171,7 @@ async def dispatch_request(
             )
             await record_event(context.store, event)
     response = build_json_response(reply) if route.reply_type else web.Response(status=204)
+    response.headers["ETag"] = etag
     response.headers[ACCESS_HEADER] = "admin" if token.is_admin else "read-only"
     return response
 

@@ -72,6 +72,8 @@ def _describe_parameters(route: HttpRoute, schemas: _SchemaCollector) -> list[Js
     for query_type in filter(None, query_types):
         fields = msgspec.structs.fields(query_type)
         parameters += [(field.encode_name, "query", field.required, field.type) for field in fields]
+    if not route.is_read_only:
+        parameters.append(("If-Match", "header", route.discards_data, str))
     return [
         {"name": name, "in": location, "required": required, "schema": schemas.add_schema(type_)}
         for name, location, required, type_ in parameters

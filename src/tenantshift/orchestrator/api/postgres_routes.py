@@ -3,7 +3,7 @@
 from tenantshift.orchestrator.admin import adoption, doctor
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import HttpRouteTable
-from tenantshift.orchestrator.consistency.attempts import check_request_is_current
+from tenantshift.orchestrator.consistency.attempts import send_change
 from tenantshift.orchestrator.postgres.poolers import confirm_pool_mode
 from tenantshift.protocol import admin, postgres_admin
 from tenantshift.protocol.errors import RefusedError
@@ -71,8 +71,7 @@ async def set_pool_mode(
     if tenant.move_id:
         raise RefusedError(f"tenant {name} is moving: wait for {tenant.move_id}, or cancel it")
     request = SetPoolMode(CopyId(name, tenant.epoch), body.pool_mode, **recipient)
-    await check_request_is_current(services.core)
-    await services.core.commands.send(request)
+    await send_change(services.core, request, name)
     await confirm_pool_mode(services.core, name, body.pool_mode)
     return body
 
@@ -86,10 +85,8 @@ async def update_tenant_roles(
     tenant = await services.tenants.get_tenant(name)
     recipient = adoption.get_postgres_recipient(services.core, tenant.server)
     logins = dict.fromkeys(body.add, True) | dict.fromkeys(body.exclude, False)
-    await check_request_is_current(services.core)
-    kinds = await services.core.commands.send(
-        UpdateTenantRoles(CopyId(name, tenant.epoch), logins, **recipient)
-    )
+    request = UpdateTenantRoles(CopyId(name, tenant.epoch), logins, **recipient)
+    kinds = await send_change(services.core, request, name)
     return [postgres_admin.TenantRoleView(name=role, kind=kind) for role, kind in kinds.items()]
 
 
@@ -112,8 +109,7 @@ async def accept_difference(
     recipient = adoption.get_postgres_recipient(services.core, tenant.server)
     copy = CopyId(name, tenant.epoch)
     request = SetDifferenceAcceptance(copy, body.object, body.accepted, **recipient)
-    await check_request_is_current(services.core)
-    return postgres_admin.DifferencesView(accepted=await services.core.commands.send(request))
+    return postgres_admin.DifferencesView(accepted=await send_change(services.core, request, name))
 
 
 @routes.add_route("GET", "/v1/doctor")

@@ -36,26 +36,26 @@ async def get_loss_report(context: AdminContext, name: Name) -> LossReport:
     return await lost_server.build_loss_report(context.get_services().core, name)
 
 
-@routes.add_route("POST", "/v1/servers/{name}/loss")
+@routes.add_route("POST", "/v1/servers/{name}/loss", discards_data=True)
 async def declare_server_lost(context: AdminContext, name: Name, body: LossDeclaration) -> None:
     """Remove a lost server, and delete the tenants that only it has."""
     await lost_server.declare_server_lost(context.get_services().core, name, body)
 
 
-@routes.add_route("POST", "/v1/servers/{name}/force-start")
+@routes.add_route("POST", "/v1/servers/{name}/force-start", discards_data=True)
 async def force_server_start(context: AdminContext, name: Name) -> None:
     """Start a server without the absent member or the lost table that it is waiting for."""
     await forced_start.force_server_start(context.get_services().core, name)
 
 
-@routes.add_route("DELETE", "/v1/servers/{name}/copies/{tenant}")
+@routes.add_route("DELETE", "/v1/servers/{name}/copies/{tenant}", discards_data=True)
 async def delete_copy(context: AdminContext, name: Name, tenant: Name, query: CopyQuery) -> None:
     """Delete a copy that has no placement or open workflow."""
     copy = CopyId(tenant, query.epoch)
     await unexpected_copies.delete_unexpected_copy(context.get_services().core, name, copy)
 
 
-@routes.add_route("POST", "/v1/servers/{name}/copies/{tenant}/revival")
+@routes.add_route("POST", "/v1/servers/{name}/copies/{tenant}/revival", discards_data=True)
 async def revive_copy(context: AdminContext, name: Name, tenant: Name, body: CopyQuery) -> None:
     """Make a kept copy the live one, for a tenant that has no other."""
     copy = CopyId(tenant, body.epoch)
@@ -66,7 +66,7 @@ async def revive_copy(context: AdminContext, name: Name, tenant: Name, body: Cop
         await unexpected_copies.revive_unexpected_copy(services.core, name, copy)
 
 
-@routes.add_route("POST", "/v1/servers/{name}/accept-rollback")
+@routes.add_route("POST", "/v1/servers/{name}/accept-rollback", discards_data=True)
 async def accept_rollback(context: AdminContext, name: Name) -> None:
     """End a quarantine with the old disk that the server has now."""
     await accept_server_rollback(context.get_services().core, name)

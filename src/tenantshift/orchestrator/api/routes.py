@@ -20,6 +20,7 @@ class HttpRoute:
     path: str
     handler: Handler
     is_read_only: bool  # accepts the read-only token, and is not recorded in the event log
+    discards_data: bool  # requires `If-Match`
     path_types: dict[str, Any]
     query_type: Any  # None: no query string
     body_type: Any  # None: no request body
@@ -28,7 +29,7 @@ class HttpRoute:
 
 class HttpRouteTable(list[HttpRoute]):
     def add_route(
-        self, method: str, path: str, *, is_read_only: bool = False
+        self, method: str, path: str, *, is_read_only: bool = False, discards_data: bool = False
     ) -> Callable[[HandlerT], HandlerT]:
         """Return a decorator that registers a handler. A GET route is always read-only."""
 
@@ -39,6 +40,7 @@ class HttpRouteTable(list[HttpRoute]):
                 path=path,
                 handler=handler,
                 is_read_only=is_read_only or method == "GET",
+                discards_data=discards_data,
                 path_types={name: types[name] for name in re.findall(r"\{(\w+)\}", path)},
                 query_type=types.get("query"),
                 body_type=types.get("body"),

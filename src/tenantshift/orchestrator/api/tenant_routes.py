@@ -62,7 +62,7 @@ async def update_tenant(
     return await context.get_services().tenants.update_tenant(name, body)
 
 
-@routes.add_route("DELETE", "/v1/tenants/{name}")
+@routes.add_route("DELETE", "/v1/tenants/{name}", discards_data=True)
 async def delete_tenant(
     context: AdminContext, name: admin.Name, query: admin.TenantDeletion
 ) -> None:

@@ -133,8 +133,9 @@ class ServerWorkflow(Workflow[ServerRecord]):
 
 
 def _record_limits(server: ServerRecord, refusal: RefusedError | None) -> ServerRecord:
-    limits = server.limits if refusal else server.pending_limits
-    return replace(server, limits=limits, pending_limits=None)
+    if refusal:  # The next `up` must send its edit again.
+        return replace(server, pending_limits=None, declared=None)
+    return replace(server, limits=server.pending_limits, pending_limits=None)
 
 
 def _record_seal(server: ServerRecord, refusal: RefusedError | None) -> ServerRecord:
