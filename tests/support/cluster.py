@@ -121,7 +121,7 @@ class Cluster(LocalCluster):
         wait_until(lambda: all(map(is_writable, app_servers)), f"{tenant} is on {expected_server}")
 
     def arm_failpoint(self, name, action="kill"):
-        """`action` is `kill`, `stop` or `sleep SECONDS`."""
+        """`action` is `kill`, `stop`, `suspend` or `sleep SECONDS`."""
         return Failpoint(self._failpoint_directory, name, action)
 
     @contextlib.contextmanager
@@ -134,6 +134,19 @@ class Cluster(LocalCluster):
             with failpoint.keep_paused():
                 yield operation
             assert operation.id
+
+    @contextlib.contextmanager
+    def suspend_operation_at(self, failpoint_name, *arguments):
+        """Like `pause_operation_at`, but the process's other tasks continue, so no peer takes over.
+
+        Use this to arrange an order of events, and `pause_operation_at` if the pause is the fault.
+        """
+        failpoint = self.arm_failpoint(failpoint_name, "suspend")
+        with self.start_command(*arguments, "--detach", "--json") as command:
+            operation = PausedOperation(self, command)
+            with failpoint.keep_suspended():
+                assert operation.id
+                yield operation
 
     @contextlib.contextmanager
     def check_traffic(self, tenants, requests_per_second=100, app_servers=None, **workload_options):

@@ -43,5 +43,16 @@ class Failpoint:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.resume()
 
+    @contextlib.contextmanager
+    def keep_suspended(self):
+        """Waits until the action `suspend` holds a task, and releases it on exit."""
+        try:
+            self.wait_until_hit()
+            yield
+        finally:
+            self.disarm()
+            for marker in self._list_markers():
+                marker.write_text("")
+
     def _list_markers(self):
         return list(self._path.parent.glob(f"{self._path.name}.hit.*"))

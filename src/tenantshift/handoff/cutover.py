@@ -19,7 +19,7 @@ from tenantshift.protocol.errors import (
     TenantshiftError,
     UnavailableError,
 )
-from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.failpoints import reach_task_failpoint
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import MoveParameters, Strategy, UsageReport
 
@@ -133,11 +133,11 @@ class Cutover:
         """Return the point at which the target is prepared, or None after a transient failure."""
         move, server_key = self.move, self._primary.state.server_key
         timeout_seconds = move.max_write_pause_ms / 1000 * FREEZE_TIMEOUT_FRACTION
-        reach_failpoint("server.before_freeze")
+        await reach_task_failpoint("server.before_freeze")
         try:
             async with asyncio.timeout(timeout_seconds):
                 point = await self._driver.freeze(move)
-                reach_failpoint("server.after_freeze")
+                await reach_task_failpoint("server.after_freeze")
                 request = PrepareImport(
                     move.target_copy,
                     point,

@@ -16,7 +16,7 @@ from tenantshift.handoff.records import AlreadyAppliedError, Record, Reservation
 from tenantshift.handoff.state import LedgerState
 from tenantshift.protocol.commands import CopyStatus
 from tenantshift.protocol.errors import NotPrimaryError, RefusedError
-from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.failpoints import reach_task_failpoint
 from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import CopyId, Footprint, UsageReport
 
@@ -77,10 +77,10 @@ class Primary:
         if self.is_applied(record):
             return
         before, after = get_failpoint_names(type(record))
-        reach_failpoint(before)
+        await reach_task_failpoint(before)
         with contextlib.suppress(AlreadyAppliedError):
             await self.driver.commit(record)
-        reach_failpoint(after)
+        await reach_task_failpoint(after)
 
     async def commit_reservation(self, record: Record, requested: Footprint) -> None:
         """Commit a record that reserves `requested`, if that fits the budgets and the disk."""

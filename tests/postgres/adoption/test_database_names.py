@@ -225,11 +225,10 @@ def test_name_that_is_taken_after_the_commit_point_is_restored_by_the_next_move(
 
 
 @pytest.mark.parametrize("is_closed_late", [False, True], ids=["before", "during"])
-@pytest.mark.usefixtures("single_agent")
 def test_closed_database_stays_closed(cluster, tenant, is_closed_late):
     statement = f'ALTER DATABASE "{tenant}" ALLOW_CONNECTIONS false'
     failpoint = "server.before_freeze" if is_closed_late else "server.before_export_started"
-    with cluster.pause_operation_at(failpoint, "move", tenant, "--to=db-1") as move:
+    with cluster.suspend_operation_at(failpoint, "move", tenant, "--to=db-1") as move:
         execute_on_server(cluster, "db-0", statement)
     cluster.wait_for_operation(move.id)
 

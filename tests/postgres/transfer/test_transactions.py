@@ -26,7 +26,6 @@ from tests.postgres.support.connections import (
     get_standby_agent,
     open_library_client,
 )
-from tests.postgres.support.standby_agent import stop_standby_agent
 from tests.postgres.support.writers import check_writers
 
 INSERT = "INSERT INTO note DEFAULT VALUES"
@@ -192,16 +191,13 @@ def test_cutover_waits_for_a_session_that_exits_slowly(cluster, tenant, failpoin
         "AND query ~ 'target name' AND query_start < now() - interval '0.2 s'"
     )
     arguments = ("move", tenant, "--to=db-1", "--strategy=dump")
-    with stop_standby_agent(cluster, server):
-        with connect_to_server(cluster, server) as connection, contextlib.ExitStack() as repairs:
-            with cluster.pause_operation_at(failpoint, *arguments) as operation:
-                backend = psutil.Process(fetch_value(connection, pids_query, tenant))
-                backend.suspend()
-                repairs.callback(backend.resume)
-            wait_until(
-                lambda: fetch_value(connection, waiting_query), "the agent waits for the exit"
-            )
-        operation.assert_ends_in("succeeded")
+    with connect_to_server(cluster, server) as connection, contextlib.ExitStack() as repairs:
+        with cluster.suspend_operation_at(failpoint, *arguments) as operation:
+            backend = psutil.Process(fetch_value(connection, pids_query, tenant))
+            backend.suspend()
+            repairs.callback(backend.resume)
+        wait_until(lambda: fetch_value(connection, waiting_query), "the agent waits for the exit")
+    operation.assert_ends_in("succeeded")
     assert count_notes(cluster, tenant) == 0
     assert_nothing_leaked(cluster)
 

@@ -34,7 +34,7 @@ from tenantshift.protocol.errors import (
     TenantshiftError,
     UnavailableError,
 )
-from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.failpoints import reach_task_failpoint
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY
 from tenantshift.protocol.types import Footprint, MoveParameters, Strategy
@@ -134,7 +134,7 @@ class Export:
     async def freeze(self) -> FreezePoint:
         self._fencing = self._start_task(self._block_writes())
         await self._wait_for_task(self._fencing)
-        reach_failpoint("postgres.after_fence")
+        await reach_task_failpoint("postgres.after_fence")
         self._copying = self._start_task(self._rounds.copy_changes())
         await self._wait_for_task(self._copying)
         return self._sender.get_freeze_point()
@@ -232,7 +232,7 @@ class Export:
             if schema.is_session_idle:  # PostgreSQL prints definitions from its newest catalogs.
                 await schema.check_catalogs()  # So a change explains a mismatch.
             raise
-        reach_failpoint("postgres.after_first_round")
+        await reach_task_failpoint("postgres.after_first_round")
         await self._rounds.copy_changes(verify_whole_tables=True)
         if self._request_rate >= MIN_TENANT_RATE:
             await self._sender.add_step(AwaitImports("the database"))
@@ -297,7 +297,7 @@ class Export:
 
     async def _block_writes(self) -> None:
         await self._context.poolers.pause_tenant(self._move, self._grace_seconds)
-        reach_failpoint("postgres.after_pause")
+        await reach_task_failpoint("postgres.after_pause")
         try:
             await gather_all(
                 [
