@@ -44,7 +44,7 @@ class TlsContexts:
     is_required_for_servers: bool = False
 
 
-class Lease(Protocol):
+class LeaseState(Protocol):
     """Evidence that a primary has not been superseded."""
 
     @property
@@ -55,14 +55,14 @@ class Lease(Protocol):
 
 
 @dataclass(frozen=True)
-class Target:
+class TenantTarget:
     """The active copy of a tenant."""
 
     tenant: str
     server: str
     location: DatabaseLocation
     pool_mode: PoolMode
-    lease: Lease
+    lease: LeaseState
     max_backend_count: int | None = None
     """This gateway's share of the server's connections, if below `max_server_connections`."""
 
@@ -95,25 +95,25 @@ class Admission:
 class ControlPlane(Protocol):
     """What the data plane calls. Each coroutine may raise `TenantshiftError`, or be cancelled."""
 
-    async def resolve_target(self, tenant: str) -> Target:
+    async def resolve_target(self, tenant: str) -> TenantTarget:
         """Return the target that is current at the return. Wait during a cutover or failover.
 
         Raise `TenantNotFoundError` only on positive evidence.
         """
 
-    def report_stale(self, target: Target) -> None:
+    def report_stale(self, target: TenantTarget) -> None:
         """Record that a backend of `target` has failed. A `resolve_target` call follows."""
 
     async def fetch_admission(
-        self, target: Target, role: str, client_address: str, uses_tls: bool
+        self, target: TenantTarget, role: str, client_address: str, uses_tls: bool
     ) -> Admission: ...
 
     async def confirm_cancellation(
-        self, target: Target, backend_pid: int, is_signalled: bool
+        self, target: TenantTarget, backend_pid: int, is_signalled: bool
     ) -> None:
         """Send `ConfirmCancellation`, unless the server has no standbys."""
 
-    async def wait_for_quorum(self, target: Target) -> None:
+    async def wait_for_quorum(self, target: TenantTarget) -> None:
         """Return after a lease renewal that started after this call, or without standbys."""
 
 
@@ -159,7 +159,7 @@ class DataPlane(Protocol):
 
     def resume_tenant(self, tenant: str) -> None: ...
 
-    def set_target(self, target: Target) -> None:
+    def set_target(self, target: TenantTarget) -> None:
         """Apply a new pool mode, lease, primary or copy. A pause continues.
 
         A new primary or copy closes the former backends, and ends the sessions that use them.

@@ -37,18 +37,28 @@ def _normalize_password(password: str) -> str:
     return unicodedata.normalize("NFKC", mapped)
 
 
-def _compute_keys(password: str, salt: bytes, iteration_count: int) -> tuple[bytes, bytes]:
-    """Return SCRAM's stored key and server key."""
+def compute_scram_keys(password: str, salt: bytes, iteration_count: int) -> tuple[bytes, bytes]:
+    """Return SCRAM's client key and server key."""
     normalized = _normalize_password(password).encode()
     salted = hashlib.pbkdf2_hmac("sha256", normalized, salt, iteration_count)
     client_key = hmac.digest(salted, b"Client Key", "sha256")
-    return hashlib.sha256(client_key).digest(), hmac.digest(salted, b"Server Key", "sha256")
+    return client_key, hmac.digest(salted, b"Server Key", "sha256")
+
+
+def _compute_keys(password: str, salt: bytes, iteration_count: int) -> tuple[bytes, bytes]:
+    """Return SCRAM's stored key and server key."""
+    client_key, server_key = compute_scram_keys(password, salt, iteration_count)
+    return hashlib.sha256(client_key).digest(), server_key
+
+
+def compute_md5_verifier(role: str, password: str) -> str:
+    return "md5" + hashlib.md5((password + role).encode()).hexdigest()
 
 
 @functools.lru_cache(maxsize=1 << 14)
 def is_hash_of_password(verifier: str, role: str, password: str) -> bool:
     if not (match := SCRAM_VERIFIER.fullmatch(verifier)):
-        return verifier == "md5" + hashlib.md5((password + role).encode()).hexdigest()
+        return verifier == compute_md5_verifier(role, password)
     if (iteration_count := int(match[1])) > MAX_ITERATION_COUNT:
         return False
     salt, stored_key = map(base64.b64decode, match.group(2, 3))

@@ -1,0 +1,180 @@
+"""Gets a client a backend that has none of another client's state.
+
+Only logins and the gateway's own statements are repeated here, never a client's.
+"""
+
+import asyncio
+import random
+from typing import TYPE_CHECKING
+
+from tenantshift.gateway.data.backend import Backend
+from tenantshift.gateway.data.backend_login import connect_backend
+from tenantshift.gateway.data.context import Context
+from tenantshift.gateway.data.errors import BackendError, FatalError, SqlState
+from tenantshift.gateway.data.pools import Pool
+from tenantshift.gateway.interface import TenantTarget, get_boot_time
+from tenantshift.protocol.errors import TenantNotFoundError, TenantshiftError
+from tenantshift.protocol.poolers import PoolMode
+
+if TYPE_CHECKING:
+    from tenantshift.gateway.data.session import Session
+
+RESET_TIMEOUT_SECONDS = 5.0
+MIN_RETRY_SECONDS = 0.01
+MAX_RETRY_SECONDS = 0.5
+LOGIN_RETRY_SECONDS = 10.0
+"""A login waits this long for an unusable primary. The client can then try another gateway."""
+
+_AUTHORIZATION_ERRORS = (
+    SqlState.INVALID_AUTHORIZATION,
+    SqlState.INVALID_PASSWORD,
+    SqlState.INSUFFICIENT_PRIVILEGE,
+)
+_TRANSIENT_ERROR_PREFIXES = (
+    *("08", "53", "57", "58"),  # connection, resources, operator intervention, system
+    SqlState.INVALID_AUTHORIZATION,
+    SqlState.UNKNOWN_DATABASE,
+    SqlState.NOT_IN_PREREQUISITE_STATE,  # The database accepts no connections.
+)
+
+
+def convert_error(tenant: str, error: Exception) -> FatalError:
+    """Return what a client is told if its tenant's route or server is unusable."""
+    if isinstance(error, TenantNotFoundError):
+        return FatalError(SqlState.UNKNOWN_DATABASE, f'database "{tenant}" does not exist')
+    message = f'database "{tenant}" is unavailable: {str(error) or type(error).__name__}'
+    return FatalError(SqlState.CANNOT_CONNECT_NOW, message)
+
+
+async def reset_backend(context: Context, backend: Backend, statements: bytes = b"") -> None:
+    """Remove the former client's state, and then run `statements`."""
+    backend.owner = None
+    context.totals.reset_count += 1
+    seed = b"SET seed TO %.15f;" % random.SystemRandom().uniform(-1, 1)  # DISCARD keeps it.
+    async with asyncio.timeout(RESET_TIMEOUT_SECONDS):
+        await backend.run_queries(b"DISCARD ALL", seed + statements)
+    backend.is_clean = True
+
+
+async def recycle_backend(context: Context, pool: Pool, backend: Backend) -> None:
+    """Release a former client's locks and temporary tables, and keep its backend for others."""
+    try:
+        await reset_backend(context, backend)
+    except (FatalError, OSError):
+        backend.retire()
+    else:
+        pool.release_backend(backend)
+
+
+async def acquire_backend(session: "Session") -> tuple[Pool, Backend]:
+    """Retry until the caller cancels. Raise `FatalError` if waiting cannot help."""
+    tenant, control = session.tenant, session.context.control
+    target, retry_seconds, failed_at = tenant.target, MIN_RETRY_SECONDS, None
+    while True:
+        try:
+            target = target or await tenant.resolve_target()
+            if target.lease.expiry < get_boot_time():
+                failed_at = failed_at or get_boot_time()
+                async with asyncio.timeout(None if session.is_greeted else LOGIN_RETRY_SECONDS):
+                    await target.lease.wait_until_valid()
+            await tenant.renew_admission(session.login, target)
+            if result := await _check_out_backend(session, target):
+                return result
+        except TenantshiftError as error:
+            if isinstance(error, TenantNotFoundError) or not session.is_greeted:
+                raise convert_error(tenant.name, error) from error
+            session.wait_reason = str(error)
+        except (BackendError, OSError) as error:
+            if isinstance(error, BackendError):
+                _handle_refusal(session, error)
+            if target:
+                control.report_stale(target)
+            failed_at, session.wait_reason = failed_at or get_boot_time(), str(error)
+            if not session.is_greeted and get_boot_time() - failed_at >= LOGIN_RETRY_SECONDS:
+                raise convert_error(tenant.name, error) from error
+        await asyncio.sleep(retry_seconds)
+        target, retry_seconds = None, min(2 * retry_seconds, MAX_RETRY_SECONDS)
+
+
+def _handle_refusal(session: "Session", error: BackendError) -> None:
+    """Raise an error that the client has caused. A fence or a restart causes the others."""
+    if error.sqlstate in _AUTHORIZATION_ERRORS:
+        session.login.admitted_generation = None
+    if not error.sqlstate.startswith(_TRANSIENT_ERROR_PREFIXES):
+        raise FatalError(error.sqlstate, str(error)) from error
+
+
+async def _check_out_backend(
+    session: "Session", target: TenantTarget
+) -> tuple[Pool, Backend] | None:
+    """Return None if the attempt should be repeated for the same target."""
+    login, context = session.login, session.context
+    pool = session.tenant.get_pool(login, target)
+    if not session.is_greeted:
+        _check_connection_limit(session, pool)
+    may_reuse = session.is_greeted or login.admission.is_fresh
+    session.wait_reason = f"all backends for it on server {target.server} are in use"
+    backend, is_new, evicted = await pool.request_backend(login.build_pool_key(), may_reuse)
+    try:
+        if evicted:
+            await asyncio.shield(evicted.exit)
+        if is_new:
+            secret, parameters = login.secret, login.startup.parameters
+            await connect_backend(
+                backend, context.tls, secret, login.admission.role_oid, parameters
+            )
+            context.totals.opened_backend_count += 1
+        await _restore_parameters(session, backend)
+        if backend.is_retired:
+            raise ConnectionResetError("the server has closed the connection")
+    except BaseException as error:
+        backend.abort()
+        if isinstance(error, BackendError) and error.sqlstate == SqlState.TOO_MANY_CONNECTIONS:
+            await _free_connection(session, pool, error)
+            return None
+        if not is_new and isinstance(error, BackendError):  # A former client's setting can.
+            return None
+        raise
+    return pool, backend
+
+
+async def _restore_parameters(session: "Session", backend: Backend) -> None:
+    if backend.owner is session:
+        return
+    statements = session.parameters.build_statements()
+    if not backend.is_clean:
+        await reset_backend(session.context, backend, statements)
+    elif statements:
+        async with asyncio.timeout(RESET_TIMEOUT_SECONDS):
+            await backend.run_queries(statements)
+
+
+def _check_connection_limit(session: "Session", pool: Pool) -> None:
+    """Apply a `CONNECTION LIMIT` that has been lowered since the pooled backends logged in."""
+    limit = session.login.admission.connection_limit
+    is_session_mode = pool.target.pool_mode is PoolMode.SESSION
+    if limit is not None:
+        used_count = sum(backend.session is not None for backend in pool.backends)
+        if limit == 0 or (is_session_mode and used_count >= limit):
+            message = f'too many connections for role "{session.login.secret.role}"'
+            raise FatalError(SqlState.TOO_MANY_CONNECTIONS, message)
+
+
+async def _free_connection(session: "Session", pool: Pool, error: BackendError) -> None:
+    """Close an idle backend that counts toward the limit that the server has reported."""
+    has_own_limit = session.login.admission.connection_limit is not None
+    pools = session.tenant.pools.values()
+    idle_backends = [backend for item in pools for backend in item.idle_backends]
+    candidates = idle_backends if has_own_limit else pool.budget.idle_backends
+    if evicted := next(iter(candidates), None):
+        evicted.retire()
+        await asyncio.shield(evicted.exit)
+        return
+    session.wait_reason = str(error)
+    if has_own_limit and not session.is_greeted:
+        is_shared = pool.target.pool_mode is PoolMode.TRANSACTION
+        if not any(
+            not backend.is_retired and (is_shared or backend.session is None)
+            for backend in pool.backends
+        ):
+            raise FatalError(error.sqlstate, str(error)) from error

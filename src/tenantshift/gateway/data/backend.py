@@ -1,0 +1,281 @@
+"""A connection to a server: the state of its protocol, and the relay of its replies."""
+
+import asyncio
+from collections.abc import Callable, Hashable
+from typing import TYPE_CHECKING
+
+from tenantshift.concurrency.tasks import discard_future
+from tenantshift.gateway.data.connection import LARGE_READ_BYTES, MAX_BUFFER_BYTES, Connection
+from tenantshift.gateway.data.errors import FatalError, ProtocolError, SqlState
+from tenantshift.gateway.data.messages import (
+    BACKEND_KEY,
+    CLOSE,
+    CLOSE_COMPLETE,
+    COMMAND_COMPLETE,
+    COPY_DATA,
+    COPY_IN_RESPONSE,
+    DATA_ROW,
+    ERROR_RESPONSE,
+    HEADER_BYTES,
+    PARAMETER_STATUS,
+    PARSE_COMPLETE,
+    QUERY,
+    READY_FOR_QUERY,
+    ROW_DESCRIPTION,
+    STATUS_IDLE,
+    SYNC,
+    TERMINATE,
+    build_message,
+    parse_error,
+    parse_parameter_status,
+    unpack_header,
+)
+from tenantshift.gateway.interface import TenantTarget, get_boot_time
+
+if TYPE_CHECKING:
+    from tenantshift.gateway.data.session import Session
+
+MAX_INSPECTED_MESSAGE_BYTES = 1 << 20
+EXIT_TIMEOUT_SECONDS = 5.0
+"""Maximum time for which a closed backend counts toward the limits while its process exits."""
+BARRIER = build_message(CLOSE, b"Ptenantshift barrier\0") + build_message(SYNC)
+"""Messages that change nothing, and whose replies show that all earlier ones have arrived."""
+
+_INSPECTED_KINDS = frozenset((READY_FOR_QUERY, COMMAND_COMPLETE, ROW_DESCRIPTION, PARAMETER_STATUS))
+_DEALLOCATION_TAGS = (b"DEALLOCATE ALL\0", b"DISCARD ALL\0")
+_PREPARATION_TAG = b"PREPARE TRANSACTION\0"
+_INSPECTED_TAG_LENGTHS = frozenset(len(tag) + 4 for tag in (*_DEALLOCATION_TAGS, _PREPARATION_TAG))
+
+
+class Backend(Connection):
+    """`key` is equal for backends whose logins are interchangeable."""
+
+    def __init__(self, target: TenantTarget, key: Hashable) -> None:
+        super().__init__()
+        self.target = target
+        self.key = key
+        self.cancel_key = bytes(8)
+        self.parameters: dict[bytes, bytes] = {}
+        self.started_at = self.released_at = get_boot_time()
+        self.session: Session | None = None
+        self.owner: Session | None = None
+        """The client that may use the backend again without a reset."""
+        self.is_clean = True
+        """Whether no client has used the backend since its start or its last reset."""
+        self.is_pooled = False
+        self.is_retired = False
+        self.on_retired: Callable[[Backend], None] = lambda _: None
+        self.exit: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+        # A batch ends with a Query, FunctionCall or Sync, and gets one ReadyForQuery.
+        self.sent_batch_count = self.finished_batch_count = 0
+        self.is_batch_open = False
+        self.last_request_kind = 0
+        self.unsent_bytes = 0  # of a request that is being streamed
+        self.status = STATUS_IDLE
+        self.is_copy_in = False
+        self.is_count_uncertain = False
+        """Whether a Sync is unanswered that the server may have ignored during a COPY."""
+        self.awaited_barrier_kind = 0  # the type of the next reply to `BARRIER`, if it was sent
+        self.is_cancelling = False
+        self.has_failed = False  # since the last ReadyForQuery
+        self.unreceived_bytes = 0  # of a reply that is being streamed
+        self._lease_wait: asyncio.Task[None] | None = None
+        self._discarded_bytes = 0
+
+    @property
+    def pid(self) -> int:
+        return int.from_bytes(self.cancel_key[:4])
+
+    def is_answered(self) -> bool:
+        """Return whether the client has received every reply to what it has sent."""
+        return self.sent_batch_count == self.finished_batch_count and not self.is_batch_open
+
+    def is_idle(self) -> bool:
+        """Return whether the backend is between transactions, and no request is under way."""
+        return (
+            self.sent_batch_count == self.finished_batch_count
+            and self.status == STATUS_IDLE
+            and not (self.is_batch_open or self.unsent_bytes)
+        )
+
+    def is_reusable(self) -> bool:
+        return self.is_idle() and not (self.buffer or self.unreceived_bytes or self.is_cancelling)
+
+    async def run_queries(self, *queries: bytes) -> list[bytes]:
+        """Run the gateway's own `queries` while no client is attached, and return their rows."""
+        self.send_bytes(b"".join(build_message(QUERY, query + b"\0") for query in queries))
+        return [row for _ in queries for row in await self.read_results()]
+
+    async def read_results(self) -> list[bytes]:
+        """Return the bodies of the DataRow messages before the next ReadyForQuery."""
+        rows: list[bytes] = []
+        while True:
+            kind, body = await self.read_message(MAX_INSPECTED_MESSAGE_BYTES)
+            if kind == READY_FOR_QUERY:
+                return rows
+            if kind == ERROR_RESPONSE:
+                raise parse_error(body)
+            if kind == DATA_ROW:
+                rows.append(body)
+            elif kind == BACKEND_KEY:
+                self.cancel_key = body
+            elif kind == PARAMETER_STATUS:
+                self.parameters.update([parse_parameter_status(body)])
+
+    def retire(self) -> None:
+        """End the connection. The server rolls back an open transaction or batch."""
+        if self.is_retired:
+            return
+        self._mark_retired()
+        # The server would take a Terminate for the rest of an incomplete request.
+        if self.unsent_bytes or not self.is_connected():
+            self.abort()
+        else:
+            self.buffer.clear()
+            self.send_bytes(build_message(TERMINATE))
+            timer = asyncio.get_running_loop().call_later(EXIT_TIMEOUT_SECONDS, self.abort)
+            self.exit.add_done_callback(lambda _: timer.cancel())
+            self.update_reading()
+
+    def abort(self) -> None:
+        self._mark_retired()
+        if self.is_connected():
+            self.transport.abort()
+        elif not self.exit.done():
+            self.exit.set_result(None)
+
+    def _mark_retired(self) -> None:
+        if not self.is_retired:
+            self.is_retired, self.owner = True, None
+            if self.session:
+                message = "the connection to the server has ended"
+                self.session.end_with_error(FatalError(SqlState.CONNECTION_FAILURE, message))
+            if self._lease_wait:
+                discard_future(self._lease_wait)
+            self.on_retired(self)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        if self.is_retired:
+            self.transport.abort()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self.abort()
+
+    def data_received(self, data: bytes) -> None:
+        session = self.session
+        if session is None:
+            self._receive_detached(data)
+            return
+        # The lease is checked after the reply has arrived, so it covers the statement's snapshot.
+        if self.buffer or self.is_cancelling or self.target.lease.expiry < get_boot_time():
+            self.buffer += data
+            self.flush_replies()
+        else:
+            self._relay_replies(session, data)
+        if len(data) >= LARGE_READ_BYTES:
+            self.yield_to_others()
+
+    def _receive_detached(self, data: bytes) -> None:
+        if self.is_retired:
+            self._discarded_bytes += len(data)
+            if self._discarded_bytes > MAX_BUFFER_BYTES:
+                self.abort()
+        elif self.is_pooled:  # The server is ending it, or its former client used LISTEN.
+            self.retire()
+        else:
+            self.store_input(data)
+
+    def flush_replies(self) -> None:
+        """Relay the buffered replies, unless a cancellation or an expired lease holds them."""
+        if self.session and self.buffer and not self.is_cancelling:
+            if self.target.lease.expiry < get_boot_time():
+                if self._lease_wait is None or self._lease_wait.done():
+                    self._lease_wait = asyncio.create_task(self._wait_for_lease())
+                    self._lease_wait.add_done_callback(discard_future)
+            elif len(self.buffer) >= self.required_bytes:
+                self._relay_replies(self.session, self.take_buffer())
+        self.update_reading()
+
+    async def _wait_for_lease(self) -> None:
+        await self.target.lease.wait_until_valid()
+        self._lease_wait = None
+        self.flush_replies()
+
+    def _relay_replies(self, session: "Session", data: bytes) -> None:
+        size, start, offset = len(data), 0, self.unreceived_bytes
+        last_header_offset, parts = size - HEADER_BYTES, []
+        try:
+            while offset <= last_header_offset:
+                kind, length = unpack_header(data, offset)
+                end = offset + length + 1
+                if kind == DATA_ROW or kind == COPY_DATA:  # noqa: SIM109 (it is faster)
+                    offset = end
+                    continue
+                if end > size and kind in _INSPECTED_KINDS:
+                    if length > MAX_INSPECTED_MESSAGE_BYTES:
+                        raise ProtocolError(f"the server sent a message of {kind=} and {length=}")
+                    self.required_bytes = length + 1
+                    break
+                if kind == COMMAND_COMPLETE:
+                    if length in _INSPECTED_TAG_LENGTHS:
+                        self._inspect_tag(session, data[offset + HEADER_BYTES : end])
+                elif kind == ROW_DESCRIPTION:
+                    if session.relation_oids:
+                        session.relation_oids.inspect_description(data[offset + 7 : end])
+                elif self._inspect_reply(session, kind, data, offset, end):
+                    parts.append(data[start:offset])
+                    start = end
+                offset = end
+        except FatalError as error:
+            session.send_bytes(b"".join((*parts, data[start:offset])))
+            self.unreceived_bytes = 0
+            session.end_with_error(error, is_backend_reusable=False)
+            return
+        if offset < size:
+            self.buffer += data[offset:]
+            data, self.unreceived_bytes = data[:offset], 0
+        else:
+            self.unreceived_bytes = offset - size
+        session.send_bytes(b"".join((*parts, data[start:])) if parts else data)
+        session.continue_after_replies(self)
+
+    def _inspect_reply(
+        self, session: "Session", kind: int, data: bytes, offset: int, end: int
+    ) -> bool:
+        """Update the state. Return whether the reply answers one of the gateway's own messages."""
+        if kind == READY_FOR_QUERY:
+            if end != offset + HEADER_BYTES + 1:
+                raise ProtocolError("the server sent a malformed ReadyForQuery")
+            is_barrier = self.awaited_barrier_kind == READY_FOR_QUERY
+            self.status, self.has_failed = data[end - 1], False
+            self.finished_batch_count += 1
+            if is_barrier:
+                self.finished_batch_count, self.awaited_barrier_kind = self.sent_batch_count, 0
+            if self.finished_batch_count == self.sent_batch_count:
+                self.is_count_uncertain = False
+            if session.statements and session.statements.requests:
+                session.statements.discard_requests(self.finished_batch_count)
+            return is_barrier
+        if kind == self.awaited_barrier_kind:
+            self.awaited_barrier_kind = READY_FOR_QUERY
+            return True
+        if kind in (PARSE_COMPLETE, CLOSE_COMPLETE):
+            return bool(session.statements and session.statements.complete_request())
+        if kind == PARAMETER_STATUS:
+            name, value = parse_parameter_status(data[offset + HEADER_BYTES : end])
+            self.parameters[name] = value
+            session.parameters.record_change(name, value)
+        elif kind == COPY_IN_RESPONSE:
+            self.is_copy_in, self.is_count_uncertain = True, self.last_request_kind == SYNC
+        elif kind == ERROR_RESPONSE:
+            self.is_copy_in, self.has_failed = False, True
+        return False
+
+    def _inspect_tag(self, session: "Session", tag: bytes) -> None:
+        if tag == _PREPARATION_TAG:
+            session.prepared_at = get_boot_time()
+        elif tag in _DEALLOCATION_TAGS and session.statements:
+            session.statements.forget_statements()

@@ -1,0 +1,139 @@
+"""What the connections to clients and to servers share: buffering, back-pressure and TLS."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+from typing import cast
+
+from tenantshift.gateway.data.errors import ProtocolError
+from tenantshift.gateway.data.messages import HEADER_BYTES, unpack_header
+from tenantshift.runtime.rpc.tls_transport import TlsTransport
+
+MAX_BUFFER_BYTES = 64 << 10
+"""Reading stops at this many unprocessed bytes, unless one message needs more."""
+LARGE_READ_BYTES = 32 << 10
+"""After a read of this size, the connection reads no more in the same event-loop iteration."""
+KEEPALIVE_IDLE_SECONDS = 5
+KEEPALIVE_INTERVAL_SECONDS = 2
+
+
+class Connection(asyncio.Protocol):
+    """A socket whose input is awaited during a login, and later relayed to `peer`."""
+
+    transport: asyncio.Transport
+
+    def __init__(self) -> None:
+        self.peer: Connection | None = None
+        self.buffer = bytearray()
+        self.required_bytes = 0
+        """The size of `buffer` at which its first message can be processed."""
+        self.is_closed = False
+        self.is_reading = True
+        self.is_write_blocked = False
+        self._is_yielding = False
+        self._input_waiter: asyncio.Future[None] | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.is_closed = True
+        self._wake_reader()
+
+    def pause_writing(self) -> None:
+        self.is_write_blocked = True
+        if self.peer:
+            self.peer.update_reading()
+
+    def resume_writing(self) -> None:
+        self.is_write_blocked = False
+        if self.peer:
+            self.peer.update_reading()
+
+    def data_received(self, data: bytes) -> None:
+        self.store_input(data)
+
+    def is_connected(self) -> bool:
+        return hasattr(self, "transport") and not self.is_closed
+
+    def send_bytes(self, data: bytes) -> None:
+        if not self.transport.is_closing():
+            self.transport.write(data)
+
+    def enable_keepalive(self, user_timeout_seconds: int = 0) -> None:
+        """Detect a lost TCP peer. `user_timeout_seconds` also bounds unacknowledged data."""
+        connection = self.transport.get_extra_info("socket")
+        with contextlib.suppress(OSError):  # The socket is closed, or is a Unix socket.
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for option, value in (
+                (socket.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS),
+                (socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS),
+                (socket.TCP_USER_TIMEOUT, user_timeout_seconds * 1000),
+            ):
+                connection.setsockopt(socket.IPPROTO_TCP, option, value)
+
+    def start_tls(self, context: ssl.SSLContext, server_hostname: str | None) -> None:
+        """Encrypt all further traffic. `server_hostname` is None on a client's connection."""
+        if self.buffer:  # A third party could have injected it (CVE-2021-23214).
+            raise ProtocolError("received unencrypted data after the SSL request")
+        if self.transport.is_closing():
+            raise ConnectionResetError("the peer has closed the connection")
+        transport, tls_transport = self.transport, TlsTransport(self, context, server_hostname)
+        transport.set_protocol(tls_transport)
+        tls_transport.connection_made(transport)
+
+    def update_reading(self) -> None:
+        should_read = (
+            len(self.buffer) < max(MAX_BUFFER_BYTES, self.required_bytes)
+            and not self._is_yielding
+            and not (self.peer and self.peer.is_write_blocked)
+        )
+        if should_read != self.is_reading and not self.transport.is_closing():
+            self.is_reading = should_read
+            (self.transport.resume_reading if should_read else self.transport.pause_reading)()
+
+    def yield_to_others(self) -> None:
+        """Read nothing more in this event-loop iteration, in which libuv could read 8 MiB."""
+        self._set_yielding(True)
+        asyncio.get_running_loop().call_soon(self._set_yielding, False)
+
+    def _set_yielding(self, is_yielding: bool) -> None:
+        self._is_yielding = is_yielding
+        self.update_reading()
+
+    def store_input(self, data: bytes) -> None:
+        self.buffer += data
+        self.update_reading()
+        self._wake_reader()
+
+    def take_buffer(self) -> bytes:
+        data, self.required_bytes = bytes(self.buffer), 0
+        self.buffer.clear()
+        return data
+
+    def _wake_reader(self) -> None:
+        if self._input_waiter and not self._input_waiter.done():
+            self._input_waiter.set_result(None)
+
+    async def read_bytes(self, byte_count: int) -> bytes:
+        self.required_bytes = byte_count
+        while len(self.buffer) < byte_count:
+            if self.is_closed:
+                raise ConnectionResetError("the peer has closed the connection")
+            self.update_reading()
+            self._input_waiter = asyncio.get_running_loop().create_future()
+            await self._input_waiter
+        data, self.required_bytes = bytes(self.buffer[:byte_count]), 0
+        del self.buffer[:byte_count]
+        return data
+
+    async def read_body(self, length: int, max_length: int) -> bytes:
+        """Read what follows a message's length field, whose value is `length`."""
+        if not 4 <= length <= max_length:
+            raise ProtocolError(f"invalid message length {length}; the maximum is {max_length}")
+        return await self.read_bytes(length - 4)
+
+    async def read_message(self, max_length: int) -> tuple[int, bytes]:
+        kind, length = unpack_header(await self.read_bytes(HEADER_BYTES))
+        return kind, await self.read_body(length, max_length)

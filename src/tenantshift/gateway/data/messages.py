@@ -1,0 +1,104 @@
+"""Message types, limits and encodings of PostgreSQL's wire protocol 3.0."""
+
+import struct
+from collections.abc import Mapping
+from enum import IntEnum
+
+from tenantshift.gateway.data.errors import BackendError, ProtocolError
+
+PROTOCOL_VERSION = 3 << 16
+CANCEL_REQUEST_CODE, SSL_REQUEST_CODE, GSS_REQUEST_CODE = 80877102, 80877103, 80877104
+HEADER_BYTES = 5
+MAX_NAME_BYTES = 63
+MAX_SMALL_MESSAGE_BYTES = 10_000
+MAX_LARGE_MESSAGE_BYTES = (1 << 30) - 2
+"""This limit and the previous one are PostgreSQL's. Large messages are streamed."""
+
+# The types are plain integers, because an enum member's lookup would double the cost of a message.
+QUERY, FUNCTION_CALL, PARSE, BIND, DESCRIBE, EXECUTE, CLOSE, FLUSH, SYNC = b"QFPBDECHS"
+COPY_DATA, COPY_DONE, COPY_FAIL, PASSWORD, TERMINATE = b"dcfpX"
+AUTHENTICATION, BACKEND_KEY, NEGOTIATE_VERSION, PARAMETER_STATUS, READY_FOR_QUERY = b"RKvSZ"
+PARSE_COMPLETE, CLOSE_COMPLETE, COMMAND_COMPLETE, COPY_IN_RESPONSE = b"13CG"
+ROW_DESCRIPTION, DATA_ROW, ERROR_RESPONSE, NOTICE_RESPONSE = b"TDEN"
+STATUS_IDLE = ord("I")
+
+MAX_REQUEST_LENGTHS = tuple(
+    MAX_LARGE_MESSAGE_BYTES
+    if kind in (QUERY, FUNCTION_CALL, PARSE, BIND, COPY_DATA)
+    else MAX_SMALL_MESSAGE_BYTES
+    if kind in (DESCRIBE, EXECUTE, CLOSE, FLUSH, SYNC, COPY_DONE, COPY_FAIL, TERMINATE)
+    else 0
+    for kind in range(256)
+)
+"""The maximum length field of a client's message, by type. 0: the type is invalid."""
+
+_HEADER = struct.Struct("!BI")
+unpack_header = _HEADER.unpack_from
+pack_integer = struct.Struct("!I").pack
+
+
+class AuthenticationCode(IntEnum):
+    OK = 0
+    CLEARTEXT = 3
+    MD5 = 5
+    SASL = 10
+    SASL_CONTINUE = 11
+    SASL_FINAL = 12
+
+
+def build_message(kind: int, body: bytes = b"") -> bytes:
+    return _HEADER.pack(kind, len(body) + 4) + body
+
+
+def build_packet(code: int, body: bytes = b"") -> bytes:
+    """Return a message without a type, which is the first on a connection."""
+    return pack_integer(len(body) + 8) + pack_integer(code) + body
+
+
+def build_startup_packet(parameters: Mapping[bytes, bytes]) -> bytes:
+    fields = b"".join(b"%s\0%s\0" % item for item in parameters.items())
+    return build_packet(PROTOCOL_VERSION, fields + b"\0")
+
+
+def build_authentication(code: AuthenticationCode, body: bytes = b"") -> bytes:
+    return build_message(AUTHENTICATION, pack_integer(code) + body)
+
+
+def build_error(severity: str, sqlstate: str, message: str) -> bytes:
+    text = message.replace("\0", "")
+    body = f"S{severity}\0V{severity}\0C{sqlstate}\0M{text}\0\0"
+    return build_message(ERROR_RESPONSE, body.encode(errors="replace"))
+
+
+def build_parameter_status(name: bytes, value: bytes) -> bytes:
+    return build_message(PARAMETER_STATUS, b"%s\0%s\0" % (name, value))
+
+
+def parse_parameter_status(body: bytes) -> tuple[bytes, bytes]:
+    name, _, value = body[:-1].partition(b"\0")
+    return name, value
+
+
+def parse_error(body: bytes) -> BackendError:
+    fields = {field[:1]: field[1:].decode(errors="replace") for field in body.split(b"\0")}
+    return BackendError(fields.get(b"C", ""), fields.get(b"M", ""))
+
+
+def parse_startup_parameters(body: bytes) -> dict[bytes, bytes]:
+    """Parse the part of a startup packet that follows the protocol version."""
+    fields = body.split(b"\0")
+    names, values = fields[:-2:2], fields[1:-2:2]
+    if fields[-2:] != [b"", b""] or len(names) != len(values) or not all(names):
+        raise ProtocolError("invalid startup packet layout")
+    return dict(zip(names, values, strict=True))
+
+
+def read_string(data: bytes, start: int, end: int) -> bytes:
+    """Return the null-terminated string at `start`, which must end before `end`."""
+    index = data.find(0, start, end)
+    if index < 0:
+        raise ProtocolError("invalid string in message")
+    return data[start:index]
+
+
+READY_WHILE_IDLE = build_message(READY_FOR_QUERY, b"I")

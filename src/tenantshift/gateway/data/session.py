@@ -1,0 +1,437 @@
+"""A client's connection: the relay of its requests, and when each may start a transaction."""
+
+import asyncio
+from collections.abc import Callable
+
+from tenantshift.gateway.data.acquisition import acquire_backend, convert_error, recycle_backend
+from tenantshift.gateway.data.backend import BARRIER, Backend
+from tenantshift.gateway.data.connection import LARGE_READ_BYTES, Connection
+from tenantshift.gateway.data.context import Context
+from tenantshift.gateway.data.errors import FatalError, ProtocolError, SqlState
+from tenantshift.gateway.data.login import Login
+from tenantshift.gateway.data.messages import (
+    BACKEND_KEY,
+    CLOSE_COMPLETE,
+    COPY_DATA,
+    COPY_DONE,
+    COPY_FAIL,
+    FLUSH,
+    FUNCTION_CALL,
+    HEADER_BYTES,
+    MAX_REQUEST_LENGTHS,
+    PARSE,
+    QUERY,
+    READY_WHILE_IDLE,
+    STATUS_IDLE,
+    SYNC,
+    TERMINATE,
+    AuthenticationCode,
+    build_authentication,
+    build_error,
+    build_message,
+    unpack_header,
+)
+from tenantshift.gateway.data.parameters import SessionParameters
+from tenantshift.gateway.data.pools import Pool
+from tenantshift.gateway.data.relation_oids import RelationOids
+from tenantshift.gateway.data.statements import MAX_STATEMENT_BYTES, StatementRegistry
+from tenantshift.gateway.data.tenant import Tenant
+from tenantshift.gateway.interface import TenantTarget, get_boot_time
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.poolers import PoolMode
+
+PREFIX_BYTES = 16 << 10
+"""A longer message is streamed once this much of it has arrived."""
+TWO_PHASE_COMMIT_SECONDS = 0.5
+"""A pause waits this long after `PREPARE TRANSACTION` for the session's next statement."""
+CLOSE_TIMEOUT_SECONDS = 5.0
+
+_BATCH_END_KINDS = frozenset((QUERY, SYNC, FUNCTION_CALL))
+_COPY_KINDS = frozenset((COPY_DATA, COPY_DONE, COPY_FAIL))
+
+
+class Session(Connection):
+    """`on_connected` must perform the login, and call `start_relaying`."""
+
+    tenant: Tenant
+    login: Login
+    _pool: Pool  # of `last_backend`
+
+    def __init__(
+        self,
+        context: Context,
+        on_connected: Callable[["Session"], None],
+        on_closed: Callable[["Session"], None],
+        register_cancel_key: Callable[["Session", int | None], bytes],
+    ) -> None:
+        super().__init__()
+        self.context = context
+        self.backend: Backend | None = None
+        self.last_backend: Backend | None = None
+        self.task: asyncio.Task[None] | None = None  # the login, or a wait for a backend or lease
+        self.cancel_key = b""
+        self.is_greeted = False
+        self.is_pinned = False
+        """Whether the client may have state that only its backend has."""
+        self.parameters = SessionParameters()
+        self.statements: StatementRegistry | None = None  # None if pinned from the start
+        self.relation_oids: RelationOids | None = None
+        self.prepared_at = 0.0  # of a `PREPARE TRANSACTION` that no statement has followed
+        self.is_admitted = False  # to one transaction during a pause
+        self.held_since: float | None = None
+        """When the login or the next transaction began to wait."""
+        self.wait_reason = ""
+        self._stalled_since: float | None = None  # the last input, if a message is incomplete
+        self._epoch = 0  # of the copy that the client has used last
+        self._is_relaying = self._is_ended = False
+        self._on_connected, self._on_closed = on_connected, on_closed
+        self._register_cancel_key = register_cancel_key
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        is_first = not hasattr(self, "transport")  # TLS replaces the transport.
+        super().connection_made(transport)
+        if is_first:
+            self._on_connected(self)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self.close()
+
+    def start_relaying(self, login: Login) -> None:
+        """Finish the login once a backend has accepted it, and then relay the requests."""
+        self.login, self.task, self._is_relaying = login, None, True
+        if (application_name := login.startup.application_name) is not None:
+            self.parameters.request_value(b"application_name", application_name)
+        self.continue_requests()
+
+    def close(self, is_backend_reusable: bool = True) -> None:
+        if self._is_ended:
+            return
+        self._is_ended, self._is_relaying = True, False
+        if self.task:
+            self.task.cancel()
+        self._return_backend(is_backend_reusable)
+        self.buffer.clear()
+        if not self.is_closed:
+            self.transport.close()
+            if self.is_write_blocked:
+                asyncio.get_running_loop().call_later(CLOSE_TIMEOUT_SECONDS, self.transport.abort)
+        self._on_closed(self)
+
+    def end_with_error(self, error: FatalError, is_backend_reusable: bool = True) -> None:
+        if self._is_ended:
+            return
+        if self.is_greeted:
+            self.context.totals.ended_session_count += 1
+        else:
+            self.context.totals.failed_login_count += 1
+        backend = self.backend
+        # The error must neither corrupt a partial reply, nor replace the server's last error.
+        if not (
+            backend and (backend.unreceived_bytes or (backend.is_closed and backend.has_failed))
+        ):
+            self.send_bytes(build_error("FATAL", error.sqlstate, str(error)))
+        self.close(is_backend_reusable)
+
+    def _return_backend(self, is_reusable: bool) -> None:
+        backend, self.last_backend = self.last_backend, None
+        if backend is None or not (self.backend or (backend.owner is self and backend.is_pooled)):
+            return
+        self._detach_backend(backend)
+        if backend.is_pooled:
+            self._pool.take_backend(backend)
+        if is_reusable and backend.is_reusable() and not backend.is_retired:
+            backend.owner = None
+            self.context.start_task(recycle_backend(self.context, self._pool, backend))
+        else:
+            backend.retire()
+
+    def _attach_backend(self, backend: Backend) -> None:
+        self.backend = self.peer = backend
+        backend.session = backend.peer = self
+        if backend.target.pool_mode is PoolMode.SESSION:
+            self.is_pinned = True
+
+    def _detach_backend(self, backend: Backend) -> None:
+        self.backend = self.peer = backend.session = backend.peer = None
+        if not backend.is_reading:
+            backend.update_reading()
+        if not self.is_reading:
+            self.update_reading()
+
+    def _release_idle_backend(self, backend: Backend) -> None:
+        statements = self.statements
+        if statements and not self.is_pinned and backend.is_reusable():
+            if statements.is_complete:
+                self._detach_backend(backend)
+                self._pool.release_backend(backend)
+            else:
+                self.is_pinned = True
+
+    def is_busy(self) -> bool:
+        """Return whether a cutover now would interrupt a transaction."""
+        return bool(self.backend and not self.backend.is_idle()) or self._awaits_second_phase()
+
+    def is_idle_in_transaction(self) -> bool:
+        backend = self.backend
+        return bool(backend and backend.status != STATUS_IDLE and backend.is_answered())
+
+    def _awaits_second_phase(self) -> bool:
+        prepared_at = self.prepared_at
+        return bool(prepared_at) and get_boot_time() - prepared_at < TWO_PHASE_COMMIT_SECONDS
+
+    def admit_transaction(self) -> None:
+        self.is_admitted = True
+        self.continue_requests()
+
+    def follow_target(self, target: TenantTarget | None) -> None:
+        """Leave the former primary, and end the session if it cannot continue on `target`."""
+        if not self._is_relaying:
+            return
+        if backend := self.backend:
+            # Only an idle session knows that its last statement has not been applied.
+            sqlstate = SqlState.ADMIN_SHUTDOWN if backend.is_idle() else SqlState.CONNECTION_FAILURE
+            message = f'database "{self.tenant.name}" has left its server; reconnect'
+            self.end_with_error(FatalError(sqlstate, message), is_backend_reusable=False)
+            return
+        if target and self.relation_oids and target.location.epoch != self._epoch:
+            if target.location.types_epoch > self._epoch or not self.relation_oids.is_complete():
+                message = f'database "{self.tenant.name}" has moved and has other OIDs; reconnect'
+                self.end_with_error(FatalError(SqlState.ADMIN_SHUTDOWN, message))
+                return
+            self.relation_oids.mark_copy_changed()
+            self._epoch = target.location.epoch
+        self.last_backend = None
+        if self.task and self.task is not asyncio.current_task():
+            self._cancel_wait()
+            asyncio.get_running_loop().call_soon(self.continue_requests)
+
+    def enforce_timeouts(self, now: float) -> None:
+        settings = self.context.settings
+        if self.held_since is not None and now - self.held_since > settings.queue_timeout_s:
+            reason = "a cutover has paused it" if self.tenant.is_paused else self.wait_reason
+            error = TimeoutError(f"{reason} (queue_timeout_s={settings.queue_timeout_s:g})")
+            self.end_with_error(convert_error(self.tenant.name, error))
+        elif self._stalled_since is not None:
+            # libpq sends the data of a COPY in blocks that end within a message.
+            if not self.is_reading or (self.backend and self.backend.is_copy_in):
+                self._stalled_since = now
+            elif now - self._stalled_since > settings.stall_timeout_s:
+                message = f"incomplete message (stall_timeout_s={settings.stall_timeout_s:g})"
+                self.end_with_error(ProtocolError(message))
+
+    def cancel_held_batch(self) -> None:
+        """Fail the statement that waits for a backend, a lease or the end of a pause."""
+        error = FatalError(SqlState.QUERY_CANCELED, "canceling statement due to user request")
+        offset, kind, length = 0, 0, 4
+        while kind not in _BATCH_END_KINDS and offset + HEADER_BYTES <= len(self.buffer):
+            kind, length = unpack_header(self.buffer, offset)
+            offset += max(length, 4) + 1
+        if kind not in _BATCH_END_KINDS or offset > len(self.buffer):
+            self.end_with_error(error)
+            return
+        del self.buffer[:offset]
+        self._cancel_wait()
+        self.held_since = None
+        self.send_bytes(build_error("ERROR", error.sqlstate, str(error)) + READY_WHILE_IDLE)
+        self.continue_requests()
+
+    def _cancel_wait(self) -> None:
+        if self.task:
+            self.task.cancel()
+            self.task = None
+
+    def data_received(self, data: bytes) -> None:
+        if self._is_relaying and self.is_greeted and not self.buffer:
+            self._relay_requests(data)
+        elif not self._is_ended:
+            self.store_input(data)
+            self._stalled_since = self._stalled_since and get_boot_time()
+            self.continue_requests()
+        if len(data) >= LARGE_READ_BYTES:
+            self.yield_to_others()
+
+    def continue_requests(self) -> None:
+        """Relay the buffered requests, as far as they may proceed now."""
+        if not self._is_relaying:
+            return
+        if not self.is_greeted:
+            self._hold_transaction(is_waiting=not self.tenant.is_paused or self.is_admitted)
+        elif self.buffer and len(self.buffer) >= self.required_bytes:
+            self._relay_requests(self.take_buffer())
+        self.update_reading()
+
+    def continue_after_replies(self, backend: Backend) -> None:
+        if self.buffer:
+            self.continue_requests()
+        if self.statements and self.backend is backend:
+            self._release_idle_backend(backend)
+
+    def _relay_requests(self, data: bytes) -> None:
+        backend, statements = self.backend, self.statements
+        size, start = len(data), 0
+        parts: list[bytes] = []
+        offset, failure = 0, None
+        if backend:
+            offset, backend.unsent_bytes = backend.unsent_bytes, 0
+        is_held = is_terminated = False
+        try:
+            while offset + HEADER_BYTES <= size:
+                kind, length = unpack_header(data, offset)
+                if not 4 <= length <= MAX_REQUEST_LENGTHS[kind]:
+                    raise ProtocolError(f"invalid message of type {kind} and length {length}")
+                end = offset + length + 1
+                if end > size:
+                    is_recorded = kind == PARSE and statements and length < MAX_STATEMENT_BYTES
+                    required_bytes = length + 1 if is_recorded else min(length + 1, PREFIX_BYTES)
+                    if size - offset < required_bytes:
+                        self.required_bytes = required_bytes
+                        break
+                if is_terminated := kind == TERMINATE:
+                    break
+                if backend is None or not backend.is_batch_open or backend.is_count_uncertain:
+                    if is_held := not self._admit_request(kind):
+                        break
+                    backend = self.backend
+                assert backend
+                if backend.is_copy_in or backend.is_count_uncertain:
+                    replacement = _follow_copy(backend, kind, data, offset, end)
+                    if replacement is not None:
+                        parts += data[start:offset], replacement
+                        start = end
+                    offset = end
+                    continue
+                if statements:
+                    self._inspect_statement(kind, data, offset, end)
+                    batch_index = backend.sent_batch_count
+                    prefix = statements.inspect_request(kind, data, offset, end, batch_index)
+                    if is_held := prefix is None:
+                        break
+                    if prefix:
+                        parts += data[start:offset], prefix
+                        start = offset
+                if kind in _BATCH_END_KINDS:
+                    backend.sent_batch_count += 1
+                    backend.is_batch_open, backend.last_request_kind = False, kind
+                elif kind != FLUSH and kind not in _COPY_KINDS:
+                    backend.is_batch_open, backend.last_request_kind = True, kind
+                offset = end
+        except FatalError as error:  # The earlier messages are sent, so the stream stays aligned.
+            failure = error
+        if offset < size:
+            self.buffer += data[offset:]
+            data = data[:offset]
+            self.update_reading()
+        self._stalled_since = None if is_held or offset == size else get_boot_time()
+        if backend := self.backend:
+            backend.unsent_bytes = max(offset - size, 0)
+            if parts or data:
+                backend.send_bytes(b"".join((*parts, data[start:])) if parts else data)
+            if statements and backend.sent_batch_count == backend.finished_batch_count:
+                self._release_idle_backend(backend)
+        if failure:
+            self.end_with_error(failure)
+        elif is_terminated:
+            self.close()
+
+    def _inspect_statement(self, kind: int, data: bytes, offset: int, end: int) -> None:
+        if self.relation_oids and self.relation_oids.former_oids and kind in (QUERY, PARSE):
+            self.relation_oids.inspect_statement(data[offset:end])
+
+    def _admit_request(self, kind: int) -> bool:
+        """Return whether a message outside a batch may be sent now, and attach a backend if so."""
+        backend = self.backend
+        if backend is None or backend.is_idle():
+            return self._start_transaction(backend)
+        if backend.awaited_barrier_kind:
+            return False
+        if backend.is_copy_in or backend.is_count_uncertain or backend.is_answered():
+            return True
+        # The unanswered batches decide whether a COPY or a transaction is in progress.
+        return kind not in _COPY_KINDS and not self.tenant.is_paused
+
+    def _start_transaction(self, backend: Backend | None) -> bool:
+        tenant = self.tenant
+        if tenant.is_paused and not (
+            self.is_admitted or (tenant.is_draining and self._awaits_second_phase())
+        ):
+            self._hold_transaction(is_waiting=False)
+            return False
+        if backend is None:
+            backend = self.last_backend
+            if self.task or not (backend and backend.is_pooled and backend.owner is self):
+                backend = None
+        if backend is None or backend.target.lease.expiry < get_boot_time():
+            self._hold_transaction(is_waiting=True)
+            return False
+        if backend.is_pooled:
+            self._pool.take_backend(backend)
+            self._attach_backend(backend)
+        self.is_admitted, self.prepared_at, self.held_since = False, 0.0, None
+        return True
+
+    def _hold_transaction(self, is_waiting: bool) -> None:
+        """With `is_waiting`, wait for a backend and its lease. Otherwise the tenant is paused."""
+        self.held_since = self.held_since or get_boot_time()
+        if is_waiting and self.task is None:
+            self.task = self.context.start_task(self._wait_for_backend())
+
+    async def _wait_for_backend(self) -> None:
+        self.wait_reason = "its primary has not been confirmed"
+        try:
+            if self.backend:
+                await self.backend.target.lease.wait_until_valid()
+            else:
+                self._adopt_backend(*await acquire_backend(self))
+        except FatalError as error:
+            self.end_with_error(error)
+            return
+        except TenantshiftError as error:
+            self.end_with_error(convert_error(self.tenant.name, error))
+            return
+        self.task = None
+        self.continue_requests()
+        if self.backend:
+            self._release_idle_backend(self.backend)
+
+    def _adopt_backend(self, pool: Pool, backend: Backend) -> None:
+        if backend.owner is not self:
+            if self.last_backend and self.last_backend.owner is self:
+                self.last_backend.owner = None
+            if self.statements:
+                self.statements.mark_backend_changed()
+        backend.owner, backend.is_clean = self, False
+        self._pool, self.last_backend = pool, backend
+        self._attach_backend(backend)
+        messages = self.parameters.report_differences(backend.parameters)
+        self.send_bytes(messages if self.is_greeted else self._build_greeting(backend, messages))
+        backend.flush_replies()
+
+    def _build_greeting(self, backend: Backend, parameter_messages: bytes) -> bytes:
+        self.is_greeted, self.is_admitted, self.held_since = True, False, None
+        self._epoch = backend.target.location.epoch
+        self.context.totals.login_count += 1
+        if not self.is_pinned:
+            self.statements, self.relation_oids = StatementRegistry(), RelationOids()
+        self.cancel_key = self._register_cancel_key(self, backend.pid if self.is_pinned else None)
+        key_message = build_message(BACKEND_KEY, self.cancel_key)
+        acceptance = build_authentication(AuthenticationCode.OK)
+        return acceptance + parameter_messages + key_message + READY_WHILE_IDLE
+
+
+def _follow_copy(backend: Backend, kind: int, data: bytes, offset: int, end: int) -> bytes | None:
+    """Apply a request during or after `COPY FROM STDIN`, and return its replacement, if any.
+
+    The server ignores a Sync that it reads during the COPY. Whether it read the one that followed
+    the statement depends on when an error occurred, so a barrier ends the doubt about the count.
+    """
+    if kind in _COPY_KINDS or kind == FLUSH:
+        backend.is_copy_in = backend.is_copy_in and kind in (COPY_DATA, FLUSH)
+        return None
+    if kind != SYNC:
+        raise ProtocolError(f"unexpected message type {kind} during COPY from stdin")
+    if backend.is_copy_in:
+        return b""
+    backend.sent_batch_count += 2
+    backend.awaited_barrier_kind = CLOSE_COMPLETE
+    return data[offset:end] + BARRIER

@@ -1,0 +1,150 @@
+"""One tenant's clients and pools, and what a pause or a new target does to them."""
+
+import asyncio
+from collections.abc import Collection, Iterator
+from typing import TYPE_CHECKING
+
+from tenantshift.concurrency.tasks import discard_future
+from tenantshift.gateway.data.backend import Backend
+from tenantshift.gateway.data.context import Context
+from tenantshift.gateway.data.errors import FatalError, SqlState
+from tenantshift.gateway.data.login import Login
+from tenantshift.gateway.data.pools import Pool
+from tenantshift.gateway.interface import Admission, TenantTarget, get_boot_time
+from tenantshift.protocol.postgres import DatabaseLocation
+
+if TYPE_CHECKING:
+    from tenantshift.gateway.data.session import Session
+
+POLL_INTERVAL_SECONDS = 0.001
+DEPENDENCY_INTERVAL_SECONDS = 0.05
+"""Time after which a pause suspects that an open transaction's client waits for a held session."""
+
+
+def _is_same_primary(old: DatabaseLocation, new: DatabaseLocation) -> bool:
+    """A timeline of 0 becomes the real one when the server gets its first standby."""
+    is_same_copy = (old.epoch, old.host, old.port) == (new.epoch, new.host, new.port)
+    return is_same_copy and old.timeline in (0, new.timeline)
+
+
+class Tenant:
+    def __init__(self, context: Context, name: str) -> None:
+        self.name = name
+        self.target: TenantTarget | None = None
+        self.generation = 0
+        """Increases whenever the backends are closed because of another copy or primary."""
+        self.sessions: set[Session] = set()
+        self.pools: dict[str, Pool] = {}  # by role
+        self.cancellation_count = 0  # of those in progress
+        self.is_paused = False
+        self.is_draining = False
+        """Whether `pause` is waiting. Only then can a transaction start during a pause."""
+        self._context = context
+        self._closed_pools: list[Pool] = []
+        self._admissions: dict[tuple[str, str, bool], asyncio.Task[Admission]] = {}
+        self._stalled_sessions: set[Session] = set()
+        self._admitted_at = 0.0
+
+    def list_backends(self) -> Iterator[Backend]:
+        for pool in (*self.pools.values(), *self._closed_pools):
+            yield from list(pool.backends)
+
+    def has_connections(self) -> bool:
+        return bool(self.sessions or self.cancellation_count or any(self.list_backends()))
+
+    def remove_unused_pools(self) -> None:
+        self.pools = {role: pool for role, pool in self.pools.items() if not pool.is_unused()}
+        self._closed_pools = [pool for pool in self._closed_pools if not pool.is_unused()]
+
+    def get_pool(self, login: Login, target: TenantTarget) -> Pool:
+        limit = self._context.settings.pool_size
+        limit = min(limit, login.admission.connection_limit or limit)
+        budget = self._context.get_budget(target)
+        pool = self.pools.setdefault(login.secret.role, Pool(budget, self.target or target, limit))
+        pool.max_backend_count = limit
+        return pool
+
+    async def resolve_target(self) -> TenantTarget:
+        target = await self._context.control.resolve_target(self.name)
+        self.set_target(target)
+        return target
+
+    async def renew_admission(self, login: Login, target: TenantTarget) -> None:
+        """Raise `FatalError` unless the current primary admits the client.
+
+        The clients that outlast a cutover share one request for each role and address.
+        """
+        if login.admitted_generation == self.generation:
+            return
+        startup, generation = login.startup, self.generation
+        key = startup.role, startup.client_address, startup.uses_tls
+        if (task := self._admissions.get(key)) is None or task.done():
+            task = asyncio.create_task(self._context.control.fetch_admission(target, *key))
+            self._admissions[key] = task
+            task.add_done_callback(discard_future)
+        admission = await asyncio.shield(task)
+        if rejection := admission.rejection:
+            raise FatalError(rejection.sqlstate, rejection.message)
+        if not login.secret.matches_verifier(admission.verifier):
+            message = f'the password of user "{startup.role}" has changed; reconnect'
+            raise FatalError(SqlState.ADMIN_SHUTDOWN, message)
+        login.admission, login.admitted_generation = admission, generation
+
+    def set_target(self, target: TenantTarget | None) -> None:
+        old, self.target = self.target, target
+        if old and target and _is_same_primary(old.location, target.location):
+            for pool in self.pools.values():
+                pool.target = target
+                for backend in pool.backends:
+                    backend.target = target
+            return
+        self.generation += 1
+        self._admissions = {}
+        pools, self.pools = self.pools.values(), {}
+        self._closed_pools += pools
+        for session in list(self.sessions):
+            session.follow_target(target)
+        for backend in self.list_backends():
+            backend.retire()
+
+    async def pause(self, timeout_seconds: float, admitted_pids: Collection[int]) -> bool:
+        """Implement `DataPlane.pause_tenant`."""
+        deadline = get_boot_time() + timeout_seconds
+        if not self.is_paused:
+            self.is_paused, self._admitted_at = True, get_boot_time()
+        self.is_draining = True
+        try:
+            for session in list(self.sessions):
+                if session.last_backend and session.last_backend.pid in admitted_pids:
+                    session.admit_transaction()
+            while any(session.is_busy() for session in self.sessions):
+                if get_boot_time() >= deadline:
+                    return False
+                self._admit_dependencies()
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            return True
+        finally:
+            self.is_draining = False
+            for session in self.sessions:
+                session.is_admitted = False
+
+    def _admit_dependencies(self) -> None:
+        """Let held sessions run one transaction while an open transaction waits for its client.
+
+        That client may use two connections. A session that has stalled in a transaction is never
+        admitted again, so the rounds end once each such transaction has committed.
+        """
+        if get_boot_time() - self._admitted_at < DEPENDENCY_INTERVAL_SECONDS:
+            return
+        self._admitted_at = get_boot_time()
+        if stalled := {session for session in self.sessions if session.is_idle_in_transaction()}:
+            self._stalled_sessions |= stalled
+            for session in self.sessions - self._stalled_sessions:
+                if session.held_since is not None:
+                    session.admit_transaction()
+
+    def resume(self) -> None:
+        self.is_paused = False
+        self._stalled_sessions.clear()
+        for session in list(self.sessions):
+            session.continue_requests()
