@@ -26,7 +26,9 @@ class DataPlaneSettings(Struct, frozen=True, kw_only=True):
     max_server_connections: _Count = 400
     """Maximum number of backends on one server. Further clients queue."""
     pool_size: _Count = 25
-    """Maximum number of backends of one role in one tenant. Further clients queue."""
+    """Maximum number of backends of one role in a tenant with transaction pooling."""
+    session_pool_size: _Count = 100
+    """Maximum number of backends, and so of sessions, of one role in any other tenant."""
     queue_timeout_s: _Seconds = 120
     """Maximum time for which a client waits for a backend, a cutover or a failover."""
     idle_backend_timeout_s: _Seconds = 60
@@ -134,7 +136,7 @@ class Statistics:
 
 
 class DataPlane(Protocol):
-    """What the control plane calls. A call for a tenant without connections has no effect."""
+    """What the control plane calls. A tenant without connections keeps only a pause."""
 
     async def start_listening(self, host: str, port: int) -> int:
         """Return the bound port."""
@@ -164,9 +166,6 @@ class DataPlane(Protocol):
 
         A new primary or copy closes the former backends, and ends the sessions that use them.
         """
-
-    def close_backends(self, tenant: str) -> None:
-        """Forget the tenant's target as in `set_target`, while no successor is known."""
 
     async def remove_tenant(self, tenant: str) -> None:
         """Disconnect the tenant's clients, and return once it has no backend."""

@@ -6,6 +6,7 @@ import dataclasses
 import inspect
 import itertools
 import math
+import os
 import socket
 import threading
 
@@ -157,6 +158,7 @@ SYNC, FLUSH = build_request("S"), build_request("H")
 class RunningProxy:
     def __init__(self, instance, cleanup, tls=None, **settings):
         self.instance, self._cleanup = instance, cleanup
+        settings.setdefault("session_pool_size", settings.get("pool_size", 25))
         self.control = MockControlPlane(instance)
         self.lease = MockLease()
         self.loop_errors = []
@@ -236,9 +238,9 @@ class RunningProxy:
             client = WireClient(socket.create_connection(("127.0.0.1", self.port)))
         else:
             connection = self.connect(tenant)
-            client = WireClient(
-                socket.fromfd(connection.fileno(), socket.AF_INET, socket.SOCK_STREAM)
-            )
-            client.cancel_statement = connection.cancel_safe
+            client = WireClient(socket.socket(fileno=os.dup(connection.fileno())))
+            with open(os.devnull) as placeholder:  # libpq's Terminate must not reach the socket.
+                os.dup2(placeholder.fileno(), connection.fileno())
+            connection.close()
         self._cleanup.callback(client.close)
         return client

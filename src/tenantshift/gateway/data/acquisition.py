@@ -11,9 +11,10 @@ from tenantshift.gateway.data.backend import Backend
 from tenantshift.gateway.data.backend_login import connect_backend
 from tenantshift.gateway.data.context import Context
 from tenantshift.gateway.data.errors import BackendError, FatalError, SqlState
+from tenantshift.gateway.data.login import Startup
 from tenantshift.gateway.data.pools import Pool
-from tenantshift.gateway.interface import TenantTarget, get_boot_time
-from tenantshift.protocol.errors import TenantNotFoundError, TenantshiftError
+from tenantshift.gateway.interface import Admission, TenantTarget, get_boot_time
+from tenantshift.protocol.errors import TenantNotFoundError, TenantshiftError, UnavailableError
 from tenantshift.protocol.poolers import PoolMode
 
 if TYPE_CHECKING:
@@ -66,34 +67,74 @@ async def recycle_backend(context: Context, pool: Pool, backend: Backend) -> Non
         pool.release_backend(backend)
 
 
+class _Backoff:
+    """The delays between a session's attempts, and the end of a login's attempts."""
+
+    def __init__(self, session: "Session") -> None:
+        self._session = session
+        self._delay_seconds = MIN_RETRY_SECONDS
+        self._first_failed_at: float | None = None
+
+    async def wait_after(self, error: Exception | None) -> None:
+        """`error` is None if the server only lacks a free connection."""
+        session, now = self._session, get_boot_time()
+        if error:
+            self._first_failed_at, session.wait_reason = self._first_failed_at or now, str(error)
+            is_late = not session.is_greeted and now - self._first_failed_at >= LOGIN_RETRY_SECONDS
+            if is_late or isinstance(error, TenantNotFoundError):
+                raise convert_error(session.tenant.name, error) from error
+        await asyncio.sleep(self._delay_seconds)
+        self._delay_seconds = min(2 * self._delay_seconds, MAX_RETRY_SECONDS)
+
+
+async def fetch_first_admission(session: "Session", startup: Startup) -> tuple[Admission, int]:
+    """Return the facts for a new client's login, and the tenant's generation that they are for."""
+    tenant, context, backoff = session.tenant, session.context, _Backoff(session)
+    client = startup.role, startup.client_address, startup.uses_tls
+    try:
+        async with asyncio.timeout(context.settings.queue_timeout_s):
+            while True:
+                try:
+                    target, generation = await tenant.resolve_target(), tenant.generation
+                    return await context.control.fetch_admission(target, *client), generation
+                except TenantshiftError as error:
+                    await backoff.wait_after(error)
+    except TimeoutError as error:
+        raise convert_error(tenant.name, error) from error
+
+
 async def acquire_backend(session: "Session") -> tuple[Pool, Backend]:
     """Retry until the caller cancels. Raise `FatalError` if waiting cannot help."""
-    tenant, control = session.tenant, session.context.control
-    target, retry_seconds, failed_at = tenant.target, MIN_RETRY_SECONDS, None
+    tenant, backoff = session.tenant, _Backoff(session)
+    target = tenant.target
     while True:
+        failure: Exception | None = None
         try:
             target = target or await tenant.resolve_target()
             if target.lease.expiry < get_boot_time():
-                failed_at = failed_at or get_boot_time()
-                async with asyncio.timeout(None if session.is_greeted else LOGIN_RETRY_SECONDS):
-                    await target.lease.wait_until_valid()
+                await _wait_for_lease(target)
             await tenant.renew_admission(session.login, target)
             if result := await _check_out_backend(session, target):
                 return result
         except TenantshiftError as error:
-            if isinstance(error, TenantNotFoundError) or not session.is_greeted:
-                raise convert_error(tenant.name, error) from error
-            session.wait_reason = str(error)
+            failure = error
         except (BackendError, OSError) as error:
+            failure = error
             if isinstance(error, BackendError):
                 _handle_refusal(session, error)
             if target:
-                control.report_stale(target)
-            failed_at, session.wait_reason = failed_at or get_boot_time(), str(error)
-            if not session.is_greeted and get_boot_time() - failed_at >= LOGIN_RETRY_SECONDS:
-                raise convert_error(tenant.name, error) from error
-        await asyncio.sleep(retry_seconds)
-        target, retry_seconds = None, min(2 * retry_seconds, MAX_RETRY_SECONDS)
+                session.context.control.report_stale(target)
+        await backoff.wait_after(failure)
+        target = None
+
+
+async def _wait_for_lease(target: TenantTarget) -> None:
+    try:
+        async with asyncio.timeout(MAX_RETRY_SECONDS):
+            await target.lease.wait_until_valid()
+    except TimeoutError:
+        message = f"the primary of server {target.server} has not been confirmed"
+        raise UnavailableError(message) from None
 
 
 def _handle_refusal(session: "Session", error: BackendError) -> None:

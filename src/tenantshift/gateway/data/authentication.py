@@ -84,6 +84,9 @@ async def authenticate_client(client: Connection, role: str, admission: Admissio
         client, scram.parse_verifier(verifier) or _create_mock_verifier(role)
     ):
         return Secret(role, verifier, client_key, admission.stored_password)
+    if not admission.is_fresh:  # The password may have changed, or the role may be new.
+        message = f'the password of user "{role}" cannot be checked while no agent answers'
+        raise FatalError(SqlState.CANNOT_CONNECT_NOW, message)
     raise FatalError(SqlState.INVALID_PASSWORD, f'password authentication failed for user "{role}"')
 
 

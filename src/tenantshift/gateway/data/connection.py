@@ -14,6 +14,7 @@ MAX_BUFFER_BYTES = 64 << 10
 """Reading stops at this many unprocessed bytes, unless one message needs more."""
 LARGE_READ_BYTES = 32 << 10
 """After a read of this size, the connection reads no more in the same event-loop iteration."""
+CLOSE_TIMEOUT_SECONDS = 5.0
 KEEPALIVE_IDLE_SECONDS = 5
 KEEPALIVE_INTERVAL_SECONDS = 2
 
@@ -32,6 +33,7 @@ class Connection(asyncio.Protocol):
         self.is_reading = True
         self.is_write_blocked = False
         self._is_yielding = False
+        self._close_timer: asyncio.TimerHandle | None = None
         self._input_waiter: asyncio.Future[None] | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -39,6 +41,8 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_closed = True
+        if self._close_timer:
+            self._close_timer.cancel()
         self._wake_reader()
 
     def pause_writing(self) -> None:
@@ -82,6 +86,17 @@ class Connection(asyncio.Protocol):
         transport, tls_transport = self.transport, TlsTransport(self, context, server_hostname)
         transport.set_protocol(tls_transport)
         tls_transport.connection_made(transport)
+
+    def close_transport(self) -> None:
+        """Close the socket once it has sent what was written, or after a timeout."""
+        if self.transport.is_closing():
+            return
+        if isinstance(self.transport, TlsTransport):
+            self.transport.send_close_notify()
+        self.transport.close()
+        self._close_timer = asyncio.get_running_loop().call_later(
+            CLOSE_TIMEOUT_SECONDS, self.transport.abort
+        )
 
     def update_reading(self) -> None:
         should_read = (

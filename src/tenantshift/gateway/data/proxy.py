@@ -9,7 +9,7 @@ from collections.abc import Collection
 import structlog
 
 from tenantshift.concurrency.tasks import cancel_tasks
-from tenantshift.gateway.data.acquisition import convert_error
+from tenantshift.gateway.data.acquisition import convert_error, fetch_first_admission
 from tenantshift.gateway.data.authentication import authenticate_client
 from tenantshift.gateway.data.cancellation import cancel_statement
 from tenantshift.gateway.data.context import Context
@@ -26,7 +26,7 @@ from tenantshift.gateway.interface import (
     TlsContexts,
     get_boot_time,
 )
-from tenantshift.protocol.errors import TenantNotFoundError, TenantshiftError
+from tenantshift.protocol.errors import TenantNotFoundError
 from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 
@@ -118,10 +118,6 @@ class Proxy:
         if state := self._tenants.get(target.tenant):
             state.set_target(target)
 
-    def close_backends(self, tenant: str) -> None:
-        if state := self._tenants.get(tenant):
-            state.set_target(None)
-
     async def remove_tenant(self, tenant: str) -> None:
         if state := self._tenants.get(tenant):
             error = FatalError(SqlState.ADMIN_SHUTDOWN, f'database "{tenant}" has been removed')
@@ -188,7 +184,7 @@ class Proxy:
             cancel_statement(session)
 
     async def _authenticate_session(self, session: Session, startup: Startup) -> Login:
-        settings, control = self._context.settings, self._context.control
+        settings = self._context.settings
         if len(self._sessions) > settings.max_client_connections:
             message = f"the gateway has max_client_connections={settings.max_client_connections}"
             raise FatalError(SqlState.TOO_MANY_CONNECTIONS, message)
@@ -196,14 +192,7 @@ class Proxy:
             raise convert_error(startup.tenant, TenantNotFoundError(startup.tenant))
         session.tenant = tenant = self._get_tenant(startup.tenant)
         tenant.sessions.add(session)  # From now on, the tenant's state follows `set_target`.
-        try:
-            async with asyncio.timeout(settings.queue_timeout_s):
-                target, generation = await tenant.resolve_target(), tenant.generation
-                admission = await control.fetch_admission(
-                    target, startup.role, startup.client_address, startup.uses_tls
-                )
-        except (TenantshiftError, TimeoutError) as error:
-            raise convert_error(tenant.name, error) from error
+        admission, generation = await fetch_first_admission(session, startup)
         async with asyncio.timeout(settings.stall_timeout_s):
             secret = await authenticate_client(session, startup.role, admission)
         if rejection := admission.rejection:

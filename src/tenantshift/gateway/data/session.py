@@ -44,7 +44,6 @@ PREFIX_BYTES = 16 << 10
 """A longer message is streamed once this much of it has arrived."""
 TWO_PHASE_COMMIT_SECONDS = 0.5
 """A pause waits this long after `PREPARE TRANSACTION` for the session's next statement."""
-CLOSE_TIMEOUT_SECONDS = 5.0
 
 _BATCH_END_KINDS = frozenset((QUERY, SYNC, FUNCTION_CALL))
 _COPY_KINDS = frozenset((COPY_DATA, COPY_DONE, COPY_FAIL))
@@ -112,10 +111,7 @@ class Session(Connection):
             self.task.cancel()
         self._return_backend(is_backend_reusable)
         self.buffer.clear()
-        if not self.is_closed:
-            self.transport.close()
-            if self.is_write_blocked:
-                asyncio.get_running_loop().call_later(CLOSE_TIMEOUT_SECONDS, self.transport.abort)
+        self.close_transport()
         self._on_closed(self)
 
     def end_with_error(self, error: FatalError, is_backend_reusable: bool = True) -> None:

@@ -29,7 +29,7 @@ MAX_UNANSWERED_COUNT = 100_000
 _ENTRY_OVERHEAD_BYTES = 200
 _STATEMENT_TYPE = ord("S")
 _match_deallocation = re.compile(
-    rb'\s*DEALLOCATE\s+(?:PREPARE\s+)?(?:"([^"\0]+)"|(\w+))', re.IGNORECASE
+    rb'\s*(?:/\*[^*]*\*/\s*)?DEALLOCATE\s+(?:PREPARE\s+)?(?:"([^"\0]+)"|(\w+))', re.IGNORECASE
 ).match
 
 
@@ -53,7 +53,8 @@ class StatementRegistry:
         """False once a named statement has not been recorded."""
         self._definitions: dict[bytes, bytes] = {}  # Parse messages, by name
         self._missing_names: set[bytes] = set()  # that the current backend lacks
-        self._replays: dict[bytes, int] = {}  # the batch index of each unanswered replay
+        self._changes: dict[bytes, int] = {}
+        """By missing name: the batch of an unanswered replay or Close, which an error can skip."""
         self._byte_count = 0
 
     def mark_backend_changed(self) -> None:
@@ -78,7 +79,10 @@ class StatementRegistry:
                 return self._replay_statement(read_string(data, start, end), batch_index)
         elif kind == PARSE:
             name = read_string(data, start, end)
-            prefix = self._inspect_text(data, start + len(name) + 1, end, batch_index)
+            # The server must refuse a duplicate name.
+            if (prefix := self._replay_statement(name, batch_index) if name else b"") is None:
+                return None
+            prefix += self._inspect_text(data, start + len(name) + 1, end, batch_index)
             self._add_parse(name, data[offset:end] if end <= len(data) else b"", batch_index)
             return prefix
         elif kind == QUERY:
@@ -86,23 +90,22 @@ class StatementRegistry:
         elif kind in (DESCRIBE, CLOSE):
             is_statement = start < end and data[start] == _STATEMENT_TYPE
             subject = read_string(data, start + 1, end) if is_statement else None
-            if kind == CLOSE:
-                self._add_request(_Request(batch_index, subject, b"", False))
-                if subject in self._missing_names:
-                    self._forget_statement(subject)
-            elif subject is not None:
-                return self._replay_statement(subject, batch_index)
+            if kind == DESCRIBE:
+                return b"" if subject is None else self._replay_statement(subject, batch_index)
+            is_missing = subject is not None and subject in self._missing_names
+            if is_missing and self._changes.setdefault(subject or b"", batch_index) != batch_index:
+                return None
+            self._add_request(_Request(batch_index, subject, b"", False))
         return b""
 
     def complete_request(self) -> bool:
         """Apply a ParseComplete or CloseComplete. Return whether the client must not see it."""
         if not self.requests:
             return False
-        _, name, definition, is_injected = self.requests.popleft()
+        _, name, definition, is_injected = self._pop_request()
         if name is None:
             return is_injected
         if is_injected:
-            self._replays.pop(name, None)
             self._missing_names.discard(name)
         else:
             self._forget_statement(name)
@@ -113,12 +116,16 @@ class StatementRegistry:
     def discard_requests(self, finished_batch_count: int) -> None:
         """Drop the requests that finished batches have not answered, because of an error."""
         while self.requests and self.requests[0].batch_index < finished_batch_count:
-            _, name, definition, is_injected = self.requests.popleft()
+            _, name, definition, is_injected = self._pop_request()
             self._byte_count -= _get_cost(definition)
-            if is_injected and name is not None:
-                self._replays.pop(name, None)
-            elif name == b"":  # A failed Parse also destroys the unnamed statement.
+            if name == b"" and not is_injected:  # A failed Parse destroys the unnamed statement.
                 self._forget_statement(name)
+
+    def _pop_request(self) -> _Request:
+        request = self.requests.popleft()
+        if request.name is not None and self._changes.get(request.name) == request.batch_index:
+            del self._changes[request.name]
+        return request
 
     def _forget_statement(self, name: bytes) -> None:
         self._byte_count -= _get_cost(self._definitions.pop(name, b""))
@@ -131,7 +138,7 @@ class StatementRegistry:
         self.requests.append(request)
 
     def _add_parse(self, name: bytes, definition: bytes, batch_index: int) -> None:
-        if name in self._missing_names:
+        if not name:
             self._forget_statement(name)
         cost = _get_cost(definition)
         if cost and self._byte_count + cost <= MAX_TOTAL_BYTES:
@@ -143,9 +150,9 @@ class StatementRegistry:
     def _replay_statement(self, name: bytes, batch_index: int) -> bytes | None:
         if name not in self._missing_names:
             return b""
-        if name in self._replays:  # An error in an earlier batch would skip its replay.
-            return b"" if self._replays[name] == batch_index else None
-        self._replays[name] = batch_index
+        if name in self._changes:
+            return b"" if self._changes[name] == batch_index else None
+        self._changes[name] = batch_index
         self._add_request(_Request(batch_index, name, b"", True))
         return self._definitions[name]
 
@@ -154,7 +161,7 @@ class StatementRegistry:
         if not (match := _match_deallocation(data, start, end)):
             return b""
         name = match[1] or match[2].lower()
-        needs_placeholder = name in self._missing_names and name not in self._replays
+        needs_placeholder = name in self._missing_names and name not in self._changes
         self._forget_statement(name)
         if not needs_placeholder:
             return b""

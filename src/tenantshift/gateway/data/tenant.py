@@ -11,6 +11,7 @@ from tenantshift.gateway.data.errors import FatalError, SqlState
 from tenantshift.gateway.data.login import Login
 from tenantshift.gateway.data.pools import Pool
 from tenantshift.gateway.interface import Admission, TenantTarget, get_boot_time
+from tenantshift.protocol.poolers import PoolMode
 from tenantshift.protocol.postgres import DatabaseLocation
 
 if TYPE_CHECKING:
@@ -57,7 +58,8 @@ class Tenant:
         self._closed_pools = [pool for pool in self._closed_pools if not pool.is_unused()]
 
     def get_pool(self, login: Login, target: TenantTarget) -> Pool:
-        limit = self._context.settings.pool_size
+        settings, is_session_mode = self._context.settings, target.pool_mode is PoolMode.SESSION
+        limit = settings.session_pool_size if is_session_mode else settings.pool_size
         limit = min(limit, login.admission.connection_limit or limit)
         budget = self._context.get_budget(target)
         pool = self.pools.setdefault(login.secret.role, Pool(budget, self.target or target, limit))
@@ -117,6 +119,8 @@ class Tenant:
             for session in list(self.sessions):
                 if session.last_backend and session.last_backend.pid in admitted_pids:
                     session.admit_transaction()
+                elif session.prepared_at:
+                    session.continue_requests()
             while any(session.is_busy() for session in self.sessions):
                 if get_boot_time() >= deadline:
                     return False

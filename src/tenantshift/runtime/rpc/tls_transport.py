@@ -6,6 +6,7 @@ threads. See journal/design/connections.md.
 """
 
 import asyncio
+import contextlib
 import ssl
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, cast
@@ -124,6 +125,13 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
 
     def close(self) -> None:
         self._transport.close()
+
+    def send_close_notify(self) -> None:
+        """Announce the end of the session, for a peer that takes a plain `close` for an error."""
+        if self._held_writes is None:
+            with contextlib.suppress(ssl.SSLError):  # It would wait for the peer's announcement.
+                self._session.unwrap()
+            self._send_records()
 
     def abort(self) -> None:
         self._handshake_task.cancel()  # A cancelled connection attempt gets no `connection_lost`.
