@@ -103,9 +103,7 @@ def is_process_running(process: psutil.Process) -> bool:
 def stop_processes(processes: Iterable[psutil.Process]) -> None:
     """Terminate `processes`, paused ones included, then kill whatever remains of their trees."""
     parents = list(processes)
-    tree = list(parents)
-    for parent in parents:
-        tree += list_descendants(parent)
+    tree = [*parents, *list_descendants(*parents)]
     _send_signal(parents, signal.SIGTERM)
     _send_signal(tree, signal.SIGCONT)
     _wait_for_exit(parents, TERMINATE_TIMEOUT_SECONDS)
