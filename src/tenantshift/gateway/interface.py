@@ -83,7 +83,7 @@ class Admission:
     verifier: str | None = None
     """The SCRAM or MD5 hash that the client must match. With None, no password matches."""
     rejection: Rejection | None = None
-    """The error for a client whose password matches."""
+    """The client's error. Only that of `pg_hba.conf`, 28000, precedes the password check."""
     stored_password: str | None = field(default=None, repr=False)
     """The fleet's password for the role, for a server that does not accept the client's proof."""
     connection_limit: int | None = None

@@ -38,6 +38,8 @@ if TYPE_CHECKING:
 MAX_INSPECTED_MESSAGE_BYTES = 1 << 20
 EXIT_TIMEOUT_SECONDS = 5.0
 """Maximum time for which a closed backend counts toward the limits while its process exits."""
+ABANDONED_STATEMENT_SECONDS = 60.0
+"""Time for which a statement may continue after its client has left."""
 BARRIER = build_message(CLOSE, b"Ptenantshift barrier\0") + build_message(SYNC)
 """Messages that change nothing, and whose replies show that all earlier ones have arrived."""
 
@@ -123,19 +125,23 @@ class Backend(Connection):
             elif kind == PARAMETER_STATUS:
                 self.parameters.update([parse_parameter_status(body)])
 
-    def retire(self) -> None:
-        """End the connection. The server rolls back an open transaction or batch."""
-        if self.is_retired:
-            return
+    def retire(self, timeout_seconds: float = EXIT_TIMEOUT_SECONDS) -> None:
+        """End the connection. The server rolls back an open transaction or batch.
+
+        A statement that still runs after `timeout_seconds` is ended by the server's own check of
+        the connection.
+        """
+        was_retired = self.is_retired
         self._mark_retired()
         # The server would take a Terminate for the rest of an incomplete request.
         if self.unsent_bytes or not self.is_connected():
             self.abort()
-        else:
+            return
+        timer = asyncio.get_running_loop().call_later(timeout_seconds, self.abort)
+        self.exit.add_done_callback(lambda _: timer.cancel())
+        if not was_retired:
             self.buffer.clear()
             self.send_bytes(build_message(TERMINATE))
-            timer = asyncio.get_running_loop().call_later(EXIT_TIMEOUT_SECONDS, self.abort)
-            self.exit.add_done_callback(lambda _: timer.cancel())
             self.update_reading()
 
     def abort(self) -> None:

@@ -14,6 +14,8 @@ from tenantshift.protocol.postgres import START_TIME_EXPRESSION, DatabaseLocatio
 
 CONNECT_TIMEOUT_SECONDS = 15.0
 
+_DEFAULT_PARAMETERS = {b"client_connection_check_interval": b"2s"}
+"""The server then ends the statements of a lost gateway, but no wait for the standbys."""
 _TRUE_ROW = b"\0\1\0\0\0\1t"
 # This needs no privilege on pg_database.
 _DATABASE_OID = "(pg_get_object_address('database', ARRAY[current_database()], '{}')).objid"
@@ -70,7 +72,7 @@ async def connect_backend(
     names = {b"user": secret.role.encode(), b"database": target.location.database.encode()}
     async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
         await connect_socket(backend, target.location, tls)
-        backend.send_bytes(build_startup_packet({**parameters, **names}))
+        backend.send_bytes(build_startup_packet({**_DEFAULT_PARAMETERS, **parameters, **names}))
         await authenticate_to_server(backend, secret)
         await backend.read_results()
         if backend.parameters.get(b"is_superuser") != b"off":

@@ -11,7 +11,7 @@ import contextlib
 
 import structlog
 
-from tenantshift.gateway.data.backend import Backend
+from tenantshift.gateway.data.backend import ABANDONED_STATEMENT_SECONDS, Backend
 from tenantshift.gateway.data.backend_login import connect_socket
 from tenantshift.gateway.data.connection import Connection
 from tenantshift.gateway.data.context import Context
@@ -20,9 +20,8 @@ from tenantshift.gateway.data.messages import CANCEL_REQUEST_CODE, build_packet
 from tenantshift.gateway.data.session import Session
 from tenantshift.protocol.cancellation import CANCELLATION_TIMEOUT_SECONDS
 from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.failpoints import reach_task_failpoint
 
-MAX_QUORUM_WAIT_SECONDS = 3600.0
 _EXPECTED_ERRORS = (TenantshiftError, FatalError, OSError)
 
 logger = structlog.get_logger()
@@ -44,7 +43,7 @@ async def _forward_request(session: Session, backend: Backend) -> None:
     context, is_signalled = session.context, False
     try:
         await context.control.confirm_cancellation(backend.target, backend.pid, False)
-        reach_failpoint("gateway.before_cancel")
+        await reach_task_failpoint("gateway.before_cancel")
         is_signalled = True
         await _deliver_request(context, backend)
         await context.control.confirm_cancellation(backend.target, backend.pid, True)
@@ -54,7 +53,7 @@ async def _forward_request(session: Session, backend: Backend) -> None:
         session.end_with_error(FatalError(SqlState.CONNECTION_FAILURE, message))
         if not is_signalled:  # The statement still runs.
             with contextlib.suppress(*_EXPECTED_ERRORS):
-                async with asyncio.timeout(MAX_QUORUM_WAIT_SECONDS):
+                async with asyncio.timeout(ABANDONED_STATEMENT_SECONDS):
                     await context.control.wait_for_quorum(backend.target)
                 await _deliver_request(context, backend)
     else:

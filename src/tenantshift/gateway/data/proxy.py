@@ -193,9 +193,11 @@ class Proxy:
         session.tenant = tenant = self._get_tenant(startup.tenant)
         tenant.sessions.add(session)  # From now on, the tenant's state follows `set_target`.
         admission, generation = await fetch_first_admission(session, startup)
-        async with asyncio.timeout(settings.stall_timeout_s):
-            secret = await authenticate_client(session, startup.role, admission)
-        if rejection := admission.rejection:
+        rejection = admission.rejection
+        if rejection is None or rejection.sqlstate != SqlState.INVALID_AUTHORIZATION:
+            async with asyncio.timeout(settings.stall_timeout_s):
+                secret = await authenticate_client(session, startup.role, admission)
+        if rejection:
             raise FatalError(rejection.sqlstate, rejection.message)
         return Login(startup, secret, admission, generation)
 

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 
 from tenantshift.gateway.data.acquisition import acquire_backend, convert_error, recycle_backend
-from tenantshift.gateway.data.backend import BARRIER, Backend
+from tenantshift.gateway.data.backend import ABANDONED_STATEMENT_SECONDS, BARRIER, Backend
 from tenantshift.gateway.data.connection import LARGE_READ_BYTES, Connection
 from tenantshift.gateway.data.context import Context
 from tenantshift.gateway.data.errors import FatalError, ProtocolError, SqlState
@@ -139,8 +139,8 @@ class Session(Connection):
         if is_reusable and backend.is_reusable() and not backend.is_retired:
             backend.owner = None
             self.context.start_task(recycle_backend(self.context, self._pool, backend))
-        else:
-            backend.retire()
+        elif not backend.is_retired:
+            backend.retire(ABANDONED_STATEMENT_SECONDS)
 
     def _attach_backend(self, backend: Backend) -> None:
         self.backend = self.peer = backend

@@ -54,9 +54,11 @@ def test_no_password_matches_a_missing_or_malformed_hash(proxy, verifier):
     assert_login_fails(proxy, proxy.create_tenant(), "password authentication failed")
 
 
-def test_rejection_is_shown_only_after_the_password(proxy):
+def test_only_an_address_rejection_precedes_the_password(proxy):
     tenant = proxy.create_tenant()
     proxy.connect(tenant)
+    proxy.control.admission_changes = {"rejection": Rejection("28000", "no rule")}
+    assert_login_fails(proxy, tenant, "no rule", password="wrong")
     proxy.control.admission_changes = {"rejection": Rejection("42501", "no CONNECT")}
     assert_login_fails(proxy, tenant, "no CONNECT")
     assert_login_fails(proxy, tenant, "password authentication failed", password="wrong")

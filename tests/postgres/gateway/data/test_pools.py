@@ -1,9 +1,11 @@
 """Resets, limits, queues and prepared statements of the data plane's pools."""
 
+import time
+
 import psycopg
 import pytest
 
-from tenantshift.gateway.data import statements
+from tenantshift.gateway.data import session, statements
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import fetch_value
 from tests.postgres.support.data_plane import SYNC, build_execution, build_parse, build_request
@@ -202,3 +204,16 @@ def test_client_outlasts_its_terminated_idle_backend(proxy):
     proxy.execute_on_server(f"SELECT pg_terminate_backend({fetch_value(client, PID_QUERY)})")
     proxy.wait_for_statistic("backend_counts", {"db-0": 0})
     assert fetch_value(client, "SELECT 1") == 1
+
+
+def test_abandoned_statement_counts_toward_the_limit_until_its_timeout(proxy, monkeypatch):
+    monkeypatch.setattr(session, "ABANDONED_STATEMENT_SECONDS", 1)
+    tenant = proxy.create_tenant()
+    client, other = proxy.connect(tenant), proxy.connect(tenant)
+    client.pgconn.send_query(b"SELECT pg_sleep(600)")
+    proxy.wait_for_event(tenant, "PgSleep")
+    start_time = time.monotonic()
+    client.close()
+    other.execute("SELECT")
+    assert time.monotonic() - start_time > 0.99
+    proxy.wait_for_event(tenant, "PgSleep", expected_count=0)
