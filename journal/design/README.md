@@ -66,6 +66,8 @@
 - [Patroni, and primaries with an old disk](patroni.md)
 - [Reads on a superseded PostgreSQL primary](postgres-reads.md)
 - [A cancelled commit through PgBouncer](cancelled-commits.md)
+- [Servers whose promotion can lose commits](durability.md)
+- [A tenant's own statements and the file budget](file-budget.md)
 - [Assumptions about PostgreSQL, libpq and PgBouncer](postgres-assumptions.md)
 
 ## Verification

@@ -59,8 +59,17 @@ class Cluster(LocalCluster):
         super().__init__(directory, {"failpoint_directory": str(self._failpoint_directory)} | fleet)
         self._failpoint_directory.mkdir()
         self.keeps_directory = False
+        self.adopted_instances = {}  # by name; see `run_asynchronous_cluster`
         self._seeded_tenants = {}
         self._counter = itertools.count()
+
+    def start(self):
+        for instance in self.adopted_instances.values():
+            instance.start()
+        super().start()
+
+    def get_process(self, name):
+        return self.adopted_instances.get(name) or super().get_process(name)
 
     def create_tenants(self, server, count=1, file_count=4, size_bytes=None):
         """Seeds tenants with new names, and returns the names."""

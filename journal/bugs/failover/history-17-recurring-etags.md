@@ -15,3 +15,5 @@ acknowledges what only one disk has. Waiting for a standby would turn that setti
 
 **Test.** tests/postgres/failover/test_lost_commits.py: `test_etag_does_not_recur_after_an_asynchronous_promotion`,
 `test_etag_does_not_recur_after_the_clock_has_stepped_back`, and an expected failure for the loss.
+
+**Outcome.** Such a server is [refused by default](../../design/durability.md), so the expected failure became a test of that refusal.

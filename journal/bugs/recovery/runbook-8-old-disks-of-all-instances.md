@@ -21,3 +21,5 @@ if all instances restart before an agent has served it.
 standbys that lagged when their primary was lost, which must be promoted unattended.
 
 **Test.** tests/postgres/recovery/test_old_disks_of_all_instances.py.
+
+**Outcome.** `up` [no longer starts](../../design/durability.md) an asynchronous server.

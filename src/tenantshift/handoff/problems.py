@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from tenantshift.concurrency.supervision import TaskSupervisor
 from tenantshift.protocol.errors import FailureCause, RefusedError
-from tenantshift.protocol.problems import STANDBY_MISSING, Problem
+from tenantshift.protocol.problems import ASYNCHRONOUS_COMMITS, STANDBY_MISSING, Problem
 
 MAX_PROBLEMS_PER_REPORTER = 20
 """Bounds the size of a heartbeat. A reporter with more should summarize them."""
@@ -33,5 +33,9 @@ class ProblemBoard:
         """Raise `RefusedError` if a problem has `blocks_imports` set."""
         for problem in self.list_problems():
             # Without a standby, a move that was already admitted waits before its cutover.
-            if problem.blocks_imports and problem.kind != STANDBY_MISSING:
+            # The orchestrator decides whether asynchronous commits are accepted.
+            if problem.blocks_imports and problem.kind not in (
+                STANDBY_MISSING,
+                ASYNCHRONOUS_COMMITS,
+            ):
                 raise RefusedError(problem.message, cause=FailureCause.TARGET)

@@ -12,6 +12,7 @@ import msgspec
 import psutil
 
 from tenantshift.launcher.fleet import ServerConfig
+from tenantshift.launcher.fleet_file import check_durability
 from tenantshift.launcher.layout import Deployment, Layout, ProcessSpec
 from tenantshift.launcher.process_specs import build_process_specs
 from tenantshift.launcher.processes import (
@@ -36,6 +37,7 @@ from tenantshift.launcher.state import (
 from tenantshift.protocol.admin import RegionView, ServerView
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError, RefusedError
 from tenantshift.protocol.postgres import OWNER_ROLE
+from tenantshift.protocol.problems import ASYNCHRONOUS_COMMITS
 from tenantshift.protocol.types import ServerState
 from tenantshift.runtime.admin_client import AdminClient
 from tenantshift.runtime.admin_transport import HttpTransport
@@ -97,6 +99,7 @@ class Cluster:
         self, names: Collection[str] | None = None, *, clears_stop_marks: bool = True
     ) -> list[str]:
         """Start those of `names` (default: all) that are not running, and return them."""
+        check_durability(self._deployment.fleet)  # An earlier release may have stored the fleet.
         write_json_file(self._state.deployment_file, self._deployment)
         running = find_processes(self._state)
         started_names = []
@@ -182,6 +185,17 @@ class Cluster:
             with self._state.release_process_lock():
                 time.sleep(min(0.05 + elapsed_seconds / 30, 2.0))
         self.save_files()
+
+    def check_accepted_durability(self) -> None:
+        """Raise if an existing server of this host can lose commits that nobody has given up."""
+        names = {record.server for record in self._list_records()}
+        servers = [s for s in self._deployment.fleet.servers if s.name in names]
+        for region in {server.region for server in servers if server.connection_string}:
+            for problem in self._clients[region].call("GET", "/v1/region", RegionView).problems:
+                if problem.kind == ASYNCHRONOUS_COMMITS and problem.server in names:
+                    raise RefusedError(
+                        f"{problem.message}. It runs, but gets no tenants: {problem.next_step}"
+                    )
 
     def _list_records(self) -> list[ProcessRecord]:
         return [record for record in self.file.processes if record.name in self._processes]

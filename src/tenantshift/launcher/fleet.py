@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from tenantshift.dbserver.settings import DEFAULT_PACING_DELAY_MS
 from tenantshift.postgres.state.settings import DEFAULT_MAX_RETAINED_WAL_BYTES
 from tenantshift.protocol.admin import Count, Labels, LoadWeight, Name, PositiveCount
-from tenantshift.protocol.types import DriverName, ServerLimits
+from tenantshift.protocol.types import DriverName, Durability, ServerLimits
 
 DEFAULT_REGION = "default"
 _DEFAULT_LIMITS = ServerLimits()
@@ -186,6 +186,12 @@ class ServerDefaults(Section, frozen=True, kw_only=True):
         Count | None,
         describe_key("PostgreSQL standbys that a cutover needs. Default: the most seen or listed."),
     ] = None
+    durability: Annotated[
+        Durability,
+        describe_key(
+            "`asynchronous` accepts an existing server whose promotions can lose commits."
+        ),
+    ] = Durability.SYNCHRONOUS
     postgres_version: Annotated[
         Annotated[int, Meta(ge=15, le=99)] | None,
         describe_key("Major version of a new PostgreSQL server. Default: the oldest installed."),

@@ -15,7 +15,7 @@ import msgspec
 from tenantshift.launcher.fleet import FleetConfig, Section, ServerConfig
 from tenantshift.protocol.admin import describe_validation_error
 from tenantshift.protocol.errors import InvalidRequestError
-from tenantshift.protocol.types import DriverName
+from tenantshift.protocol.types import FLUSHING_COMMIT_LEVELS, DriverName
 
 CATALOG_MEMBER_COUNTS = {"sqlite": 1, "etcd": 3}
 
@@ -123,11 +123,30 @@ def check_topology(fleet: FleetConfig) -> None:
     for server in fleet.servers:
         _check_server_hosts(server, host_names)
         _check_connection_string(server)
+    check_durability(fleet)
     if fleet.etcd.clusters:
         _check_etcd_clusters(fleet)
     if fleet.hosts:
         for region in fleet.list_regions():
             _check_region_hosts(fleet, region)
+
+
+def check_durability(fleet: FleetConfig) -> None:
+    """Refuse the settings by which a promotion on a server that `up` starts could lose commits."""
+    launched = (
+        s for s in fleet.servers if s.driver is DriverName.POSTGRES and not s.connection_string
+    )
+    if replicated := next((server for server in launched if server.replica_count > 1), None):
+        for name, value in fleet.postgres.parameters.items():
+            if name.lower() == "synchronous_standby_names" or (
+                name.lower() == "synchronous_commit"
+                and str(value).lower() not in FLUSHING_COMMIT_LEVELS
+            ):
+                raise InvalidRequestError(
+                    f"with {_format_key(f'postgres.parameters.{name}', value)}, a promotion on "
+                    f"server {replicated.name} could lose acknowledged commits: remove that key "
+                    "from the fleet file, and run `tenantshift up FLEET.toml`"
+                )
 
 
 def _check_etcd_clusters(fleet: FleetConfig) -> None:

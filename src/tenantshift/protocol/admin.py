@@ -14,7 +14,7 @@ from msgspec import Meta, Struct
 from tenantshift.protocol.errors import FailureCause
 from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.problems import Problem
-from tenantshift.protocol.types import DriverName, MovePhase, ServerState, Strategy
+from tenantshift.protocol.types import DriverName, Durability, MovePhase, ServerState, Strategy
 from tenantshift.protocol.windows import check_windows
 
 ACTOR_HEADER = "Tenantshift-Actor"
@@ -105,6 +105,7 @@ class ServerSpec(Input, frozen=True, kw_only=True):
     load_weight: LoadWeight = 1.0
     standby_count: Count | None = None
     allow_degraded_evacuation: bool = False
+    durability: Durability = Durability.SYNCHRONOUS
 
 
 class ServerUpdate(Input, frozen=True, kw_only=True):
@@ -122,6 +123,7 @@ class ServerUpdate(Input, frozen=True, kw_only=True):
     load_weight: LoadWeight | None = None
     standby_count: Count | None = None
     allow_degraded_evacuation: bool | None = None
+    durability: Durability | None = None
     set_labels: Labels = {}
     remove_labels: Annotated[list[LabelText], Meta(max_length=64)] = []
     declared: ServerSpec | None = None
@@ -173,6 +175,7 @@ class ServerView(View, frozen=True, kw_only=True):
     load_weight: float = 1.0
     standby_count: int | None = None
     allow_degraded_evacuation: bool = False
+    durability: Durability = Durability.SYNCHRONOUS
     healthy: bool
     generation: int
     primary: str | None

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+ASYNCHRONOUS_COMMITS = "asynchronous_commits"
 MOVE_STALLED = "move_stalled"
 STANDBY_MISSING = "standby_missing"
 

@@ -75,6 +75,17 @@ class Footprint(Struct, frozen=True, array_like=True, gc=False):
         )
 
 
+class Durability(StrEnum):
+    """What the operator accepts of an existing PostgreSQL server that has standbys."""
+
+    SYNCHRONOUS = "synchronous"
+    ASYNCHRONOUS = "asynchronous"  # A promotion may lose acknowledged commits.
+
+
+FLUSHING_COMMIT_LEVELS = ("on", "remote_apply", "true", "yes", "1")
+"""The values of `synchronous_commit` with which a commit waits for a standby's disk."""
+
+
 class ServerLimits(Struct, frozen=True):
     file_budget: int = 25_000_000
     byte_budget: int | None = None  # None: unlimited
@@ -84,6 +95,7 @@ class ServerLimits(Struct, frozen=True):
     load_weight: float = 1.0  # only guides the planner
     standby_count: int | None = None  # of a PostgreSQL server; None: the most that it has had
     allow_degraded_evacuation: bool = False  # moves may leave a server below `standby_count`
+    durability: Durability = Durability.SYNCHRONOUS
 
 
 class CatalogVersion(Struct, frozen=True):

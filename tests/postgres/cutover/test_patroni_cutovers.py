@@ -1,14 +1,16 @@
-"""Patroni changes the source's or the target's primary at each step of a cutover.
+"""A failover manager changes the source's or the target's primary at each step of a cutover.
 
 The default run has each combination at one step. `-m extended` runs every step.
 """
 
+import contextlib
 import itertools
 import math
 import time
 
 import pytest
 
+from tests.postgres.support.asynchronous_servers import run_asynchronous_cluster
 from tests.postgres.support.connections import (
     connect_to_instance,
     create_postgres_cluster,
@@ -29,29 +31,27 @@ from tests.postgres.support.patroni import run_patronictl
 from tests.postgres.support.replicated_server import disconnect_standbys
 from tests.postgres.support.writers import check_writers
 
-REPLICATION_MODES = {
-    "asynchronous": (2, {"synchronous_standby_names": ""}),
-    "quorum": (3, {}),
-}
 
-
-@pytest.fixture(scope="module", params=REPLICATION_MODES)
+@pytest.fixture(scope="module", params=["asynchronous", "quorum"])
 def cluster(request, create_shared_cluster):
-    replica_count, parameters = REPLICATION_MODES[request.param]
-    cluster = create_postgres_cluster(
-        create_shared_cluster,
-        2,
-        {"replica_count": replica_count},
-        app_server_count=0,
-        orchestrator_count=1,
-        postgres={"parameters": parameters},
-    )
-    yield cluster
-    cluster.stop()
+    fleet = {"app_server_count": 0, "orchestrator_count": 1}
+    if request.param == "quorum":
+        servers = contextlib.nullcontext(
+            create_postgres_cluster(create_shared_cluster, 2, {"replica_count": 3}, **fleet)
+        )
+    else:
+        servers = run_asynchronous_cluster(create_shared_cluster, SERVERS.values(), **fleet)
+    with servers as cluster:
+        yield cluster
+        cluster.stop()
 
 
 def switch_over(cluster, old_primary, writers):
-    run_patronictl(old_primary, "switchover", f"--leader={old_primary.name}", "--force")
+    if cluster.adopted_instances:
+        old_primary.stop()
+        promote_standby(cluster, old_primary)
+    else:
+        run_patronictl(old_primary, "switchover", f"--leader={old_primary.name}", "--force")
 
 
 def fail_over(cluster, old_primary, writers):

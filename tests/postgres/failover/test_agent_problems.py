@@ -19,17 +19,16 @@ def test_problem_of_an_interrupted_takeover_ends_once_the_other_agent_leads(crea
     cluster = create_postgres_cluster(
         create_cluster,
         app_server_count=0,
-        servers=[{"name": "db-0", "replica_count": 2}, {"name": "db-1"}],
-        postgres={"parameters": {"synchronous_standby_names": ""}},
+        servers=[{"name": "db-0", "replica_count": 3}, {"name": "db-1"}],
     )
     (tenant,) = cluster.create_tenants("db-1", file_count=0)
-    (standby,) = set(list_instances(cluster, "db-0")) - {get_primary_instance(cluster, "db-0")}
+    standby, _ = set(list_instances(cluster, "db-0")) - {get_primary_instance(cluster, "db-0")}
     first_agent, second_agent = cluster.get_primary("db-0"), get_standby_agent(cluster, "db-0")
     for process in (second_agent, first_agent, standby):
         process.kill()
 
     def is_problem_reported():
-        return "db-0 has 0 streaming PostgreSQL standbys" in cluster.run_command("status").stdout
+        return "db-0 has 1 streaming PostgreSQL standbys" in cluster.run_command("status").stdout
 
     with connect_to_server(cluster, "db-0") as connection, connection.transaction():
         connection.execute("LOCK tenantshift.held_copies")

@@ -8,10 +8,10 @@ import pytest
 
 from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY, LSN_SEQUENCE
 from tenantshift.verification.polling import wait_until
+from tests.postgres.support.asynchronous_servers import run_asynchronous_cluster
 from tests.postgres.support.connections import (
     connect_to_instance,
     connect_to_server,
-    create_postgres_cluster,
     fetch_value,
     open_library_client,
     promote_standby,
@@ -19,7 +19,6 @@ from tests.postgres.support.connections import (
 )
 from tests.postgres.support.replicated_server import (
     COUNT_QUERY,
-    crash_instances,
     create_server,
     create_tenant,
     disconnect_standbys,
@@ -31,15 +30,13 @@ WAITING_QUERY = (
 )
 
 
-def lose_writes(create_cluster, clock_step_seconds=0):
+def lose_writes(create_cluster, clock_step_seconds):
     """Returns the value after a promotion, the ETags of the lost writes, and later ETags."""
-    cluster = create_postgres_cluster(
-        create_cluster,
-        1,
-        {"replica_count": 2},
-        app_server_count=1,
-        postgres={"parameters": {"synchronous_standby_names": ""}},
-    )
+    with run_asynchronous_cluster(create_cluster, ["db-0"], app_server_count=1) as cluster:
+        return promote_lagging_standby(cluster, clock_step_seconds)
+
+
+def promote_lagging_standby(cluster, clock_step_seconds):
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     api, row = cluster.get_data_api(), (tenant, "note", "key")
 
@@ -56,7 +53,7 @@ def lose_writes(create_cluster, clock_step_seconds=0):
     with connect_to_instance(cluster, primary) as connection:
         disconnect_standbys(primary, connection)
     etags = {put_value(b"new") for _ in range(40)}  # PostgreSQL logs 32 values in advance.
-    crash_instances(primary)
+    primary.kill()
     promote_standby(cluster, primary)
     wait_until(lambda: api.get_row(*row).status == 200, "the standby serves")
     result = api.get_row(*row).body, etags, {put_value(b"other") for _ in range(40)}
@@ -64,24 +61,11 @@ def lose_writes(create_cluster, clock_step_seconds=0):
     return result
 
 
-@pytest.fixture(scope="module")
-def lost_write(create_shared_cluster):
-    return lose_writes(create_shared_cluster)
-
-
-def test_etag_does_not_recur_after_an_asynchronous_promotion(lost_write):
-    _, lost_etags, later_etags = lost_write
+@pytest.mark.parametrize("clock_step_seconds", [0, 3600])
+def test_etag_does_not_recur_after_an_asynchronous_promotion(create_cluster, clock_step_seconds):
+    value, lost_etags, later_etags = lose_writes(create_cluster, clock_step_seconds)
+    assert value == b"old"
     assert not lost_etags & later_etags
-
-
-def test_etag_does_not_recur_after_the_clock_has_stepped_back(create_cluster):
-    _, lost_etags, later_etags = lose_writes(create_cluster, clock_step_seconds=3600)
-    assert not lost_etags & later_etags
-
-
-@pytest.mark.xfail(reason="history-17", strict=True, raises=AssertionError)
-def test_asynchronous_promotion_keeps_acknowledged_writes(lost_write):
-    assert lost_write[0] == b"new"
 
 
 @pytest.mark.xfail(reason="history-7", strict=True, raises=AssertionError)

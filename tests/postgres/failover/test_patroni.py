@@ -125,12 +125,9 @@ def test_operator_forces_the_promotion_of_a_restarted_standby(cluster, tenant):
     assert_instances_have_rows(cluster, tenant, 0)
 
 
-def test_operator_forces_the_promotion_of_a_restarted_asynchronous_standby(create_cluster):
+def test_operator_forces_the_promotion_of_the_only_standby_after_its_restart(create_cluster):
     """Its disk may be old by any amount, so it is not promoted unattended."""
-    postgres = {"parameters": {"synchronous_standby_names": ""}}
-    cluster = create_postgres_cluster(
-        create_cluster, 1, {"replica_count": 2}, app_server_count=1, postgres=postgres
-    )
+    cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 2}, app_server_count=1)
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     wait_for_standbys(cluster, "db-0")
     primary = get_primary_instance(cluster, "db-0")

@@ -135,14 +135,14 @@ def test_instance_whose_rewind_source_has_failed_blocks_no_promotion(create_clus
 
 
 def test_forced_promotion_of_a_standby_that_missed_one_takes_a_new_timeline(create_cluster):
-    cluster = create_server(create_cluster, 2, synchronous_standby_names="")
-    tenant = create_tenant(cluster)
+    cluster = create_server(create_cluster, 2)
+    create_tenant(cluster)
     first, second = get_instances(cluster)
     first.kill(signal.SIGTERM)
     promote_standby(cluster, first)
-    insert_row(cluster, tenant)
     query = "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)"
-    lost_timeline = execute_when_available(cluster, tenant, query)
+    with connect_to_instance(cluster, second) as connection:
+        lost_timeline = fetch_value(connection, query)
     crash_instances(second)
     expire_leader_lock(cluster, second)
     read_log = watch_log(first)

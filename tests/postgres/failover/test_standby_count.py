@@ -6,11 +6,11 @@ import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
+from tests.postgres.support.asynchronous_servers import run_asynchronous_cluster
 from tests.postgres.support.connections import (
     assert_nothing_leaked,
     connect_to_instance,
     connect_to_server,
-    create_postgres_cluster,
     fetch_value,
     get_primary_instance,
     get_standby_agent,
@@ -20,7 +20,6 @@ from tests.postgres.support.connections import (
     wait_for_standbys,
 )
 from tests.postgres.support.cutover_steps import pause_move_at
-from tests.postgres.support.patroni import expire_leader_lock
 from tests.postgres.support.standby_agent import stop_standby_agent
 
 WAIT_SECONDS = 6  # A move takes about 1 s, and the agent disconnects a silent standby after 2.5 s.
@@ -28,13 +27,14 @@ WAIT_SECONDS = 6  # A move takes about 1 s, and the agent disconnects a silent s
 
 @pytest.fixture(scope="module")
 def cluster(create_shared_cluster):
-    return create_postgres_cluster(
-        create_shared_cluster,
-        2,
-        {"replica_count": 2},
-        app_server_count=0,
-        postgres={"parameters": {"synchronous_standby_names": ""}},
-    )
+    with run_asynchronous_cluster(create_shared_cluster, ["db-0", "db-1"]) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def own_cluster(create_cluster):
+    with run_asynchronous_cluster(create_cluster, ["db-0"], [{"name": "db-1"}]) as cluster:
+        yield cluster
 
 
 @pytest.fixture
@@ -105,16 +105,10 @@ def test_target_is_activated_once_the_standby_of_the_source_has_the_freeze(clust
 
 @pytest.mark.parametrize("target_state", ["activated", "prepared", "lost"])
 def test_standby_that_is_promoted_without_the_handoff_stays_frozen_until_the_target_answers(
-    create_cluster, target_state
+    own_cluster, target_state
 ):
     """The catalog has not heard of the handoff, and the target is down at the promotion."""
-    servers = [{"name": "db-0", "replica_count": 2}, {"name": "db-1"}]
-    cluster = create_postgres_cluster(
-        create_cluster,
-        app_server_count=0,
-        servers=servers,
-        postgres={"parameters": {"synchronous_standby_names": ""}},
-    )
+    cluster = own_cluster
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     primary, standby = get_primary_instance(cluster, "db-0"), get_standby(cluster, "db-0")
     target_agents = [cluster.get_process(f"db-1-{index}") for index in range(2)]
@@ -137,14 +131,6 @@ def test_standby_that_is_promoted_without_the_handoff_stays_frozen_until_the_tar
     for process in (*target_agents, primary):
         process.kill()
     standby.start()
-    wait_until(
-        lambda: (
-            b"force-promotion" in standby.log_file.read_bytes()
-            or expire_leader_lock(cluster, primary)
-        ),
-        "a hint",
-    )
-    (standby.data_directory / "force-promotion").touch()
     promote_standby(cluster, primary)
     for orchestrator in cluster.get_processes("orchestrator"):
         orchestrator.start()

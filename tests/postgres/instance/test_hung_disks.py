@@ -85,11 +85,8 @@ def wait_beyond_hang_timeout(cluster, instance):
     wait_until(is_exceeded, f"the write of {instance} has exceeded the timeout")
 
 
-@pytest.mark.parametrize(
-    "parameters", [{}, {"synchronous_standby_names": ""}], ids=["synchronous", "asynchronous"]
-)
-def test_replacement_keeps_all_commits_and_is_not_repeated(create_cluster, parameters):
-    cluster = create_server(create_cluster, **parameters)
+def test_replacement_keeps_all_commits_and_is_not_repeated(create_cluster):
+    cluster = create_server(create_cluster)
     with mount_instance_disks(cluster) as tenant:
         primary, *standbys = get_instances(cluster)
         with check_writers(cluster, tenant) as writers, freeze_disks(primary):
@@ -99,12 +96,11 @@ def test_replacement_keeps_all_commits_and_is_not_repeated(create_cluster, param
         assert_instances_have_rows(cluster, tenant, 0)
         assert primary.log_file.read_text().count("leader_disk_hangs") == 1
 
-        if not parameters:  # A majority would include the disk that has just hung.
-            successor, *_ = get_instances(cluster)
-            with freeze_disks(successor):
-                wait_beyond_hang_timeout(cluster, successor)
-            insert_row(cluster, tenant)
-            assert "leader_disk_hangs" not in successor.log_file.read_text()
+        successor, *_ = get_instances(cluster)
+        with freeze_disks(successor):  # A majority would include the disk that has just hung.
+            wait_beyond_hang_timeout(cluster, successor)
+        insert_row(cluster, tenant)
+        assert "leader_disk_hangs" not in successor.log_file.read_text()
 
 
 @pytest.mark.parametrize("obstacle", ["shared_disk", "paused_patroni", "two_instances"])

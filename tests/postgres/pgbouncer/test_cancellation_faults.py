@@ -83,7 +83,9 @@ def assert_pgbouncer_survives_unix_cancel_requests(create_cluster, standby_count
         )
         cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
         conninfo = f"host={directory} port={primary.port} user=postgres dbname=postgres"
-        cluster.run_json("server", "add", "db-0", f"--connection-string={conninfo}")
+        cluster.run_json(
+            "server", "add", "db-0", f"--connection-string={conninfo}", "--durability=asynchronous"
+        )
         cluster.run_json("tenant", "create", "acme")
         url, password = cluster.get_tenants()["acme"]["connection_url"], get_password(cluster)
         pgbouncer = find_pgbouncer_process(cluster)

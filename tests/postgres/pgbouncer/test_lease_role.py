@@ -17,7 +17,9 @@ def test_doctor_names_a_pg_hba_rule_that_rejects_the_lease_role(create_cluster):
     with run_external_server() as instances, instances[0].connect() as connection:
         cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
         url = f"postgresql://postgres@{','.join(item.address for item in instances)}/postgres"
-        cluster.run_json("server", "add", "db-0", f"--connection-string={url}")
+        cluster.run_json(
+            "server", "add", "db-0", f"--connection-string={url}", "--durability=asynchronous"
+        )
         path = instances[0].pgdata / "pg_hba.conf"
         original = path.read_text()
 

@@ -18,6 +18,7 @@ import pytest
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 from tenantshift.runtime.libpq import abort_connection
 from tenantshift.verification.polling import wait_until
+from tests.postgres.support.asynchronous_servers import run_asynchronous_cluster
 from tests.postgres.support.connections import (
     connect_to_instance,
     connect_to_pooler_console,
@@ -31,7 +32,6 @@ from tests.postgres.support.connections import (
     list_instances,
     wait_for_standbys,
 )
-from tests.postgres.support.patroni import find_patroni
 from tests.postgres.support.poolers import (
     POOLER,
     find_pgbouncer_process,
@@ -335,14 +335,17 @@ def test_stopped_supervisor_lets_open_transactions_commit(cluster, tenant):
     cluster.get_process(POOLER).kill(signal.SIGTERM)
 
 
+@pytest.fixture
+def asynchronous_cluster(create_cluster):
+    with run_asynchronous_cluster(create_cluster, ["db-0"]) as cluster:
+        yield cluster
+
+
 def test_clients_leave_a_primary_without_synchronous_standbys_before_its_successor_serves(
-    create_cluster,
+    asynchronous_cluster,
 ):
     """The old primary still commits and renews leases. It only refuses the agents."""
-    postgres = {"parameters": {"synchronous_standby_names": ""}}
-    cluster = create_postgres_cluster(
-        create_cluster, 1, {"replica_count": 2}, app_server_count=0, postgres=postgres
-    )
+    cluster = asynchronous_cluster
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     old_primary = get_primary_instance(cluster, "db-0")
     (standby,) = set(list_instances(cluster, "db-0")) - {old_primary}
@@ -357,7 +360,6 @@ def test_clients_leave_a_primary_without_synchronous_standbys_before_its_success
         wait_until(lambda: fetch_value(new, "SELECT to_regrole('tenantshift_sidecar')"), "its role")
         for sidecar in list_sidecars(cluster):
             sidecar.kill()
-        cleanup.enter_context(pause_processes([find_patroni(old_primary), find_patroni(standby)]))
         rules = Path(fetch_value(old, "SHOW hba_file"))
         rules.write_text(f"host all postgres all reject\n{rules.read_text()}")
         old.execute("SELECT pg_reload_conf()")

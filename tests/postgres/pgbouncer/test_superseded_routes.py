@@ -15,11 +15,10 @@ from tests.postgres.failover.test_partitions import (
     partition_processes,
     wait_for_route,
 )
-from tests.postgres.recovery.test_old_disks import ASYNCHRONOUS
+from tests.postgres.support.asynchronous_servers import run_asynchronous_cluster
 from tests.postgres.support.connections import (
     connect_to_tenant,
     connect_to_url,
-    create_postgres_cluster,
     execute_with_timeout,
     get_password,
     get_primary_instance,
@@ -30,9 +29,16 @@ from tests.postgres.support.connections import (
 OBSERVATION_SECONDS = SUPERSEDED_SECONDS + 10
 
 
-def start_with_packet_filter(cluster):
-    processes = cluster.get_processes()
+@pytest.fixture
+def cluster(network_namespace, create_cluster):  # noqa: F811
+    with run_asynchronous_cluster(create_cluster, ["db-0"]) as cluster:
+        yield cluster
+
+
+def start_with_packet_filter(cluster, processes):
     cluster.stop()
+    for instance in cluster.adopted_instances.values():
+        instance.stop()
     packet_filter = PacketFilter(processes)
     for process in processes:
         process.start(packet_filter.get_group_id(process))
@@ -40,16 +46,12 @@ def start_with_packet_filter(cluster):
 
 
 @pytest.mark.parametrize("is_promotion_recorded", [True, False])
-@pytest.mark.usefixtures("network_namespace")
 def test_route_does_not_return_to_a_superseded_primary_when_its_successor_fails(
-    create_cluster, is_promotion_recorded
+    cluster, is_promotion_recorded
 ):
     """The standby is asynchronous, so the old primary still commits and renews leases."""
-    cluster = create_postgres_cluster(
-        create_cluster, 1, {"replica_count": 2}, app_server_count=0, postgres=ASYNCHRONOUS
-    )
-    processes = cluster.get_processes()
-    packet_filter = start_with_packet_filter(cluster)
+    processes = [*cluster.adopted_instances.values(), *cluster.get_processes()]
+    packet_filter = start_with_packet_filter(cluster, processes)
     cluster.start()
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     url = cluster.get_tenants()[tenant]["connection_url"]

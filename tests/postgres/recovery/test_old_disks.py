@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
+from tests.postgres.support.asynchronous_servers import run_asynchronous_cluster
 from tests.postgres.support.connections import (
     assert_nothing_leaked,
     connect_to_server,
@@ -20,8 +21,6 @@ from tests.postgres.support.connections import (
     promote_standby,
     wait_for_standbys,
 )
-
-ASYNCHRONOUS = {"parameters": {"synchronous_standby_names": ""}}
 
 
 def insert_note(cluster, tenant, note):
@@ -65,11 +64,14 @@ def check_only_departed_tenant_is_fenced(cluster, resident, departed):
     assert_nothing_leaked(cluster)
 
 
-def test_asynchronous_promotion_fences_only_the_tenant_that_had_left(create_cluster):
-    servers = [{"name": "db-0", "replica_count": 2}, {"name": "db-1"}]
-    cluster = create_postgres_cluster(
-        create_cluster, app_server_count=0, servers=servers, postgres=ASYNCHRONOUS
-    )
+@pytest.fixture
+def asynchronous_cluster(create_cluster):
+    with run_asynchronous_cluster(create_cluster, ["db-0"], [{"name": "db-1"}]) as cluster:
+        yield cluster
+
+
+def test_asynchronous_promotion_fences_only_the_tenant_that_had_left(asynchronous_cluster):
+    cluster = asynchronous_cluster
     resident, departed = cluster.create_tenants("db-0", 2, file_count=0)
     for tenant in (resident, departed):
         insert_note(cluster, tenant, "before")

@@ -4,13 +4,11 @@ import pytest
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.recovery.test_old_disks import (
-    ASYNCHRONOUS,
     insert_note,
     list_notes,
     wait_for_problems,
 )
 from tests.postgres.support.connections import (
-    create_postgres_cluster,
     list_instances,
     wait_for_standbys,
 )
@@ -60,27 +58,3 @@ def test_old_disks_of_all_instances_are_quarantined(create_cluster, is_accepted)
         restore_instances(cluster, latest_snapshots)
         cluster.start()
         assert list_notes(cluster, tenant) == ["after", "before"]
-
-
-@pytest.mark.parametrize("replica_count", [2, 3])
-def test_old_disks_of_all_asynchronous_instances_are_quarantined(create_cluster, replica_count):
-    def get_settled_state():
-        server = cluster.get_servers()["db-0"]
-        return server["state"] if server["healthy"] or server["state"] == "quarantined" else None
-
-    cluster = create_postgres_cluster(
-        create_cluster,
-        1,
-        {"replica_count": replica_count},
-        app_server_count=0,
-        postgres=ASYNCHRONOUS,
-    )
-    old_snapshots = snapshot_instances(cluster)
-    cluster.start()
-    cluster.create_tenants("db-0", file_count=0)
-    cluster.run_json("down", "db-0")
-    wait_until(lambda: not get_settled_state(), "db-0 is unhealthy")
-
-    restore_instances(cluster, old_snapshots)
-
-    assert wait_until(get_settled_state, "db-0 serves or is quarantined") == "quarantined"

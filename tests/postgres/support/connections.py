@@ -48,6 +48,10 @@ def get_sql_ports(cluster, name_prefix):
         key.removesuffix("/sql"): port
         for key, port in ports["127.0.0.1"].items()
         if key.startswith(name_prefix) and key.endswith("/sql")
+    } | {
+        name: instance.port
+        for name, instance in getattr(cluster, "adopted_instances", {}).items()
+        if name.startswith(name_prefix)
     }
 
 
@@ -167,6 +171,8 @@ def promote_standby(cluster, old_primary):
 
     If `old_primary` still runs, its Patroni is paused, so that PostgreSQL remains a primary.
     """
+    if old_primary.name in cluster.adopted_instances:
+        return old_primary.promote_standby()
     if patroni := find_patroni(old_primary):
         patroni.suspend()
     standbys = [item for item in list_instances(cluster, old_primary.server) if item != old_primary]

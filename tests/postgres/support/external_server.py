@@ -17,9 +17,11 @@ from tests.postgres.support.connections import MAJOR_VERSION, fetch_value
 SERVICE_USER = "postgres" if os.geteuid() == 0 else None
 
 
-def run_program(name, *arguments):
+def run_program(name, *arguments, group=None):
     argv = [find_server_directory(MAJOR_VERSION) / name, *arguments]
-    subprocess.run(argv, check=True, user=SERVICE_USER, cwd="/", stdout=subprocess.DEVNULL)
+    subprocess.run(
+        argv, check=True, user=SERVICE_USER, group=group, cwd="/", stdout=subprocess.DEVNULL
+    )
 
 
 class ExternalInstance:
@@ -31,11 +33,22 @@ class ExternalInstance:
         data_directory.mkdir()
         shutil.chown(data_directory, SERVICE_USER or os.geteuid())
 
-    def start(self, *flags):
+    def start(self, *flags, group=None):
         options = f"-p {self.port} -h 127.0.0.1 -k '' --wal_level=logical"
         log_file = self.data_directory / "log"
         run_program(
-            "pg_ctl", "start", "-D", self.pgdata, "-o", options, "-l", log_file, "-t", "180", *flags
+            "pg_ctl",
+            "start",
+            "-D",
+            self.pgdata,
+            "-o",
+            options,
+            "-l",
+            log_file,
+            "-t",
+            "180",
+            *flags,
+            group=group,
         )
 
     def print_log_tail(self):
@@ -101,5 +114,7 @@ def add_external_server(create_cluster, instances):
     """Returns a new cluster whose only server, db-0, has `instances`."""
     cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
     url = f"postgresql://postgres@{','.join(item.address for item in instances)}/postgres"
-    cluster.run_json("server", "add", "db-0", f"--connection-string={url}")
+    cluster.run_json(
+        "server", "add", "db-0", f"--connection-string={url}", "--durability=asynchronous"
+    )
     return cluster

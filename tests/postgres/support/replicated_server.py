@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from pathlib import Path
 
 import psutil
 import psycopg
@@ -106,7 +107,7 @@ def crash_instances(*instances):
 
 def disconnect_standbys(primary, connection):
     """Lasts until the supervisor restarts. Commits on `connection` wait for no standby."""
-    rules = primary.data_directory / "pg_hba.conf"
+    rules = Path(fetch_value(connection, "SHOW hba_file"))
     rules.write_text("host replication all all reject\n" + rules.read_text())
     connection.execute("SET synchronous_commit = local")
     load_time = fetch_value(connection, "SELECT pg_conf_load_time(), pg_reload_conf()")

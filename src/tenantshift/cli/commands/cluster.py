@@ -89,6 +89,7 @@ def start_fleet(
         started_names = cluster.start_processes()
         if wait:
             cluster.wait_until_healthy(timeout, session.print_note)
+            cluster.check_accepted_durability()
     _warn_of_tolerated_problem(session, cluster)
     if outdated_names := cluster.list_outdated_processes():
         session.print_warning(

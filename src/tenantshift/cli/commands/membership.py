@@ -34,6 +34,7 @@ def add_server(
     max_outbound_moves: servers.MoveLimitOption = None,
     load_weight: servers.LoadWeightOption = None,
     labels: servers.LabelOption = None,
+    durability: servers.DurabilityOption = None,
     postgres_version: Annotated[
         int | None, typer.Option(metavar="N", min=15, max=99, help="Of a new PostgreSQL server.")
     ] = None,
@@ -62,6 +63,7 @@ def add_server(
         "max_inbound_moves": max_inbound_moves,
         "max_outbound_moves": max_outbound_moves,
         "postgres_version": postgres_version,
+        "durability": durability,
         "labels": parse_labels(labels),
     }
     keys = msgspec.to_builtins({key: value for key, value in options.items() if value is not None})
@@ -108,8 +110,9 @@ def _start_local_server(
             # psycopg is slow to import.
             from tenantshift.launcher.existing_servers import accept_connection_string
 
+            durability = build_server(deployment.fleet, keys).durability
             keys["connection_string"] = accept_connection_string(
-                session.state, deployment.fleet, keys["name"], connection_string
+                session.state, deployment.fleet, keys["name"], connection_string, durability
             )
         server = build_server(deployment.fleet, keys)
         deployments.add_server(deployment, server)

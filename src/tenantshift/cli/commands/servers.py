@@ -24,7 +24,7 @@ from tenantshift.cli.session import CommandSession
 from tenantshift.launcher.registration import describe_server_problem
 from tenantshift.protocol.admin import ServerSelection, ServerUpdate, ServerView
 from tenantshift.protocol.errors import InvalidRequestError
-from tenantshift.protocol.types import ServerState
+from tenantshift.protocol.types import Durability, ServerState
 
 FileBudgetOption = Annotated[int | None, typer.Option(metavar="N", min=1, help="Maximum inodes.")]
 ByteBudgetOption = Annotated[
@@ -39,6 +39,12 @@ LoadWeightOption = Annotated[
 ]
 MoveLimitOption = Annotated[
     int | None, typer.Option(metavar="N", min=0, help="Maximum concurrent moves.")
+]
+DurabilityOption = Annotated[
+    Durability | None,
+    typer.Option(
+        help="`asynchronous` accepts an existing server whose promotions can lose commits."
+    ),
 ]
 LabelOption = Annotated[
     list[str] | None, typer.Option("--label", metavar="KEY=VALUE", help="Set a label.")
@@ -122,6 +128,7 @@ def print_server(session: CommandSession, server: ServerView) -> None:
         "Outbound moves": f"{server.outbound_move_count} of {server.max_outbound_moves}",
         "Standby count": server.standby_count,
         "Degraded evacuation": "allowed" if server.allow_degraded_evacuation else None,
+        "Durability": server.durability if server.durability == Durability.ASYNCHRONOUS else None,
         "Incarnation": server.incarnation,
         "Generation": server.generation,
     }
@@ -158,6 +165,7 @@ def update_server(
             help="Move tenants off although a PostgreSQL standby is absent.",
         ),
     ] = None,
+    durability: DurabilityOption = None,
     labels: LabelOption = None,
     remove_label: Annotated[
         list[str] | None, typer.Option(metavar="KEY", help="Remove a label.")
@@ -173,6 +181,7 @@ def update_server(
         load_weight=load_weight,
         standby_count=standby_count,
         allow_degraded_evacuation=allow_degraded_evacuation,
+        durability=durability,
         set_labels=parse_labels(labels),
         remove_labels=remove_label or [],
     )

@@ -27,6 +27,7 @@ from tenantshift.protocol.errors import (
     UnavailableError,
     build_error,
 )
+from tenantshift.protocol.problems import ASYNCHRONOUS_COMMITS
 
 MAX_CONCURRENT_SERVERS = 64
 MAX_CONCURRENT_BATCHES_PER_SERVER = 2
@@ -149,7 +150,7 @@ class TenantCreation:
             orchestrator=self._core.settings.name,
         )
         try:
-            self._check_reachable(server)
+            self._check_server(server)
             refusals = await self._catalog.transact(keys, admit)
         except RefusedError as error:
             self.errors |= {request.tenant: error for request in requests}
@@ -160,10 +161,13 @@ class TenantCreation:
                 self.errors[name] = refusal
         await self._catalog.mirror.wait_until_absent(CREATIONS[creation_id])
 
-    def _check_reachable(self, name: str) -> None:
+    def _check_server(self, name: str) -> None:
         server = self._core.fleet.get_server(name)
         if not self._core.fleet.heartbeats.get_recent_heartbeats(server.name):
             raise UnavailableError(f"server {name} is not running; start it, or choose another")
+        for problem in self._core.fleet.list_reported_problems(server):
+            if problem.kind == ASYNCHRONOUS_COMMITS:
+                raise RefusedError(f"{problem.message}: {problem.next_step}")
 
     def _record_outcome(self, request: CreationRequest, placement: Placement) -> None:
         name = request.tenant

@@ -31,9 +31,15 @@ from tenantshift.orchestrator.core.server_digests import (
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.membership import AssignmentReply, PostgresHosts, ServerAssignment
-from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.problems import ASYNCHRONOUS_COMMITS, Problem
 from tenantshift.protocol.resources import ServerResources
-from tenantshift.protocol.types import CatalogVersion, MovePhase, ServerEndpoint, ServerState
+from tenantshift.protocol.types import (
+    CatalogVersion,
+    Durability,
+    MovePhase,
+    ServerEndpoint,
+    ServerState,
+)
 
 WITNESS_COUNT = 16
 
@@ -136,11 +142,13 @@ class FleetView:
         return next((problem.message for problem in problems if problem.subject == move.id), None)
 
     def list_reported_problems(self, server: ServerRecord) -> list[Problem]:
-        """Return the problems in the members' unexpired heartbeats."""
+        """Return the problems in the members' unexpired heartbeats, except an accepted one."""
+        is_asynchronous = server.limits.durability is Durability.ASYNCHRONOUS
         return [
             replace(problem, server=server.name)
             for heartbeat in self.heartbeats.get_recent_heartbeats(server.name)
             for problem in heartbeat.report.problems
+            if not (is_asynchronous and problem.kind == ASYNCHRONOUS_COMMITS)
         ]
 
     def get_load(self, server: ServerRecord) -> float:

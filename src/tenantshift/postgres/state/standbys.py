@@ -6,6 +6,8 @@ from collections.abc import Callable
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.postgres.sql.server import POLL_INTERVAL_SECONDS, PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.postgres.state.durability import find_durability_problem
 from tenantshift.protocol.errors import MoveWaitingError
 from tenantshift.protocol.postgres import ConfirmStandbys
 from tenantshift.protocol.problems import STANDBY_MISSING, Problem
@@ -46,6 +48,11 @@ _FLUSH_STATEMENTS = (
 )
 
 
+async def count_streaming_standbys(primary: PostgresServer | SqlSession) -> int:
+    ((_, count, _),) = await primary.fetch_rows(_COUNT_QUERY, None)
+    return int(count)
+
+
 class StandbyMonitor:
     """Unless the operator sets a count, the server needs the most that it has had or lists."""
 
@@ -79,12 +86,16 @@ class StandbyMonitor:
         await self.refresh_count()
 
     async def refresh_count(self) -> None:
-        ((_, count, _),) = await self._server.fetch_rows(_COUNT_QUERY, None)
+        count = await count_streaming_standbys(self._server)
         # A standby that has reconnected can still have its old sender, which confirms nothing.
         if count > self._remembered_count and await self._count_confirmations(count) >= count:
             await self._server.execute(f"INSERT INTO tenantshift.standby_counts VALUES ({count})")
             self._remembered_count = count
         self._set_streaming_count(count)
+        problem = None
+        if self.required_count or count:
+            problem = await find_durability_problem(self._server, self._name)
+        self._problems.set_problems("durability", [problem] if problem else [])
 
     async def confirm_redundancy(self) -> None:
         """Raise unless the required standbys have flushed every earlier commit."""
