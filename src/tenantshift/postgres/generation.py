@@ -226,6 +226,8 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     preflight.ListDatabases: lambda primary: primary.preflight.list_databases,
     preflight.InspectDatabases: lambda primary: primary.preflight.inspect_databases,
     preflight.CheckRequirements: lambda primary: primary.preflight.check_requirements,
+    preflight.InspectUpgrades: lambda primary: primary.preflight.upgrades.inspect_upgrades,
+    preflight.CheckUpgrades: lambda primary: primary.preflight.upgrades.check_upgrades,
     preflight.DropTemplates: lambda primary: primary.preflight.drop_templates,
     preflight.SetDifferenceAcceptance: lambda primary: primary.preflight.set_difference_acceptance,
     postgres.LocateDatabase: lambda primary: primary.directory.locate_database,

@@ -34,7 +34,7 @@ class ListDatabases(ServerRequest[dict[str, str | None]], frozen=True):
 class DatabaseFacts(Struct, frozen=True):
     findings: list[Finding]  # An error makes every move of the database fail.
     required_features: list[str] = []
-    requirements: bytes = b""  # for `CheckRequirements`
+    requirements: bytes = b""  # for `CheckRequirements` or `CheckUpgrades`
     disconnection_cause: str | None = None  # why a move ends the connections through PgBouncer
 
 
@@ -47,6 +47,19 @@ class InspectDatabases(ServerRequest[list[DatabaseFacts]], frozen=True):
 
 class CheckRequirements(ServerRequest[list[list[Finding]]], frozen=True):
     """Runs the checks of a move's target, for each item of `requirements`."""
+
+    requirements: list[bytes]
+
+
+class InspectUpgrades(ServerRequest[list[DatabaseFacts]], frozen=True):
+    """Describes databases for a target of another major version, which gets `CheckUpgrades`."""
+
+    databases: list[str]
+    target_version: int
+
+
+class CheckUpgrades(ServerRequest[list[list[Finding]]], frozen=True):
+    """Compares each item of `requirements` with the target, which restores its schema for that."""
 
     requirements: list[bytes]
 

@@ -9,10 +9,13 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
+from tenantshift.postgres.schema.unsupported import ACCEPTANCE_SETTING
+from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.verification.polling import wait_until
 from tests.postgres.objects.comparison import describe_database, format_difference
 from tests.postgres.support.connections import create_slow_request_client
@@ -26,6 +29,7 @@ SECTION_NAMES = (
     "target setup",  # the same on the target, for roles with server-wide rights
     "setup",  # a script for the owner
     "superuser setup",  # a script that follows the owner's
+    "accepted differences",  # one name per line
     "during move",  # one transaction per line, repeated before, during and after the move
     "check",  # one statement per line, whose rows or error code must equal the reference's
     "must be refused",  # a pattern for the object's name in the reason
@@ -103,6 +107,20 @@ class DatabasePair:
         self._run_scripts(servers.get_conninfo(TARGET), case["target setup"])
         self._pooled = servers.wait_for_pooled_conninfo(self.tenant)
         self.write_to_both(case["during move"])
+        for name in case["accepted differences"].splitlines():
+            self.accept_difference(name)
+
+    def accept_difference(self, name):
+        """The reference gets the same setting, so that the databases stay comparable."""
+        view = self._cluster.run_json("tenant", "accept-difference", self.tenant, name)
+        value = quote_literal(msgspec.json.encode(view["accepted"]).decode())
+        statement = f"ALTER DATABASE :database SET {ACCEPTANCE_SETTING} = {value}"
+        conninfo = self._servers.get_conninfo(REFERENCE, f"{self.tenant}_reference")
+        self._run_scripts(conninfo, statement)
+
+    def fetch_rows(self, query):
+        with open_connection(self._pooled) as connection:
+            return connection.execute(query).fetchall()
 
     def _create_database(self, server, name):
         case, get_conninfo = self._case, self._servers.get_conninfo

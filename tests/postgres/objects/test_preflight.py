@@ -1,6 +1,7 @@
 """`doctor` and `--dry-run` name what would roll a move back, before it starts."""
 
 import json
+import re
 
 import pytest
 
@@ -21,7 +22,7 @@ def create_pair(servers, script):
 
 def list_findings(servers, tenant, *options):
     findings = json.loads(servers.cluster.run_command("doctor", "--json", *options).stdout)
-    return [finding for finding in findings if tenant in finding["problem"]]
+    return [finding for finding in findings if re.search(rf"{tenant}\b", finding["problem"])]
 
 
 def test_drain_and_doctor_name_each_tenant_with_its_object_and_fix(servers):

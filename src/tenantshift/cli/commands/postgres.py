@@ -1,15 +1,22 @@
 """Commands that check and prepare PostgreSQL servers."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated
 
 import typer
 
-from tenantshift.cli.parameters import TenantArgument, parse_server_name
+from tenantshift.cli.parameters import TenantArgument, parse_server_name, parse_tenant_name
 from tenantshift.cli.session import CommandSession
 from tenantshift.launcher.reinstallation import reinstall_instances
 from tenantshift.postgres.instance.settings import Installation
-from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.admin import MAX_PAGE_SIZE, TenantPage
+from tenantshift.protocol.errors import (
+    InvalidRequestError,
+    RefusedError,
+    TenantNotFoundError,
+    TenantshiftError,
+)
 from tenantshift.protocol.poolers import PoolMode
 from tenantshift.protocol.postgres_admin import (
     DifferenceSpec,
@@ -20,6 +27,9 @@ from tenantshift.protocol.postgres_admin import (
     RoleSyncView,
 )
 from tenantshift.protocol.types import ServerState
+from tenantshift.runtime.admin_client import AdminClient
+
+MAX_CONCURRENT_ACCEPTANCES = 8
 
 
 def run_doctor(
@@ -86,18 +96,65 @@ def set_pool_mode(
 
 def accept_difference(
     session: CommandSession,
-    name: TenantArgument,
-    object_name: Annotated[str, typer.Argument(metavar="OBJECT", help="As a refusal names it.")],
+    arguments: Annotated[
+        list[str],
+        typer.Argument(
+            metavar="[TENANT] OBJECT",
+            help="The object as a refusal names it, or KIND:* for all of one kind.",
+        ),
+    ],
+    is_all: Annotated[
+        bool, typer.Option("--all", help="Every PostgreSQL tenant that can have the object.")
+    ] = False,
     revoke: Annotated[bool, typer.Option("--revoke", help="Refuse its moves again.")] = False,
 ) -> None:
     """Let a tenant move although one object will not keep its meaning, such as an xid8 column.
 
     The decision is stored in the tenant's database, and applies to all of its later moves.
     """
-    client, _ = session.fleet.find_tenant(name)
-    spec = DifferenceSpec(object=object_name, accepted=not revoke)
-    view = client.call("POST", f"/v1/tenants/{name}/accept-difference", DifferencesView, spec)
+    if len(arguments) != (1 if is_all else 2):
+        raise InvalidRequestError("pass TENANT OBJECT, or --all OBJECT")
+    spec = DifferenceSpec(object=arguments[-1], accepted=not revoke)
+    if is_all:
+        _accept_for_all_tenants(session, spec)
+        return
+    name = parse_tenant_name(arguments[0])
+    view = _send_acceptance(session.fleet.find_tenant(name)[0], name, spec)
     session.print_result(view, f"Accepted for {name}: {', '.join(view.accepted) or 'nothing'}.")
+
+
+def _send_acceptance(client: AdminClient, name: str, spec: DifferenceSpec) -> DifferencesView:
+    return client.call("POST", f"/v1/tenants/{name}/accept-difference", DifferencesView, spec)
+
+
+def _accept_for_all_tenants(session: CommandSession, spec: DifferenceSpec) -> None:
+    """One tenant's error does not stop the others, and repeating the command is harmless."""
+    names: list[str] = []
+    errors: list[str] = []
+
+    def accept_for_tenant(client: AdminClient, name: str) -> None:
+        try:
+            _send_acceptance(client, name, spec)
+            names.append(name)
+        except (InvalidRequestError, TenantNotFoundError):  # It has no such object or database.
+            pass
+        except TenantshiftError as error:
+            errors.append(f"tenant {name}: {error}")
+
+    def accept_in_region(client: AdminClient) -> None:
+        with ThreadPoolExecutor(MAX_CONCURRENT_ACCEPTANCES) as executor:
+            for page in client.iterate_pages("/v1/tenants", TenantPage, limit=MAX_PAGE_SIZE):
+                list(executor.map(lambda item: accept_for_tenant(client, item.name), page.items))
+
+    session.fleet.call_regions(accept_in_region)
+    action = "Accepted" if spec.accepted else "Revoked"
+    summary = f"{action} {spec.object} for {len(names)} tenants."
+    session.print_result({"tenants": sorted(names)}, summary)
+    session.fleet.require_all_regions()
+    if errors:
+        raise RefusedError(f"{len(errors)} tenants failed, so run this again; {min(errors)}")
+    if not names:
+        raise InvalidRequestError(f"no tenant has the difference {spec.object!r}")
 
 
 def reinstall_server(

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -10,7 +10,15 @@ from msgspec.structs import replace
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
-from tenantshift.orchestrator.admin.preflight import find_unmanaged_data, inspect_databases
+from tenantshift.orchestrator.admin.preflight import (
+    Inspection,
+    find_unmanaged_data,
+    inspect_databases,
+)
+from tenantshift.orchestrator.admin.upgrade_preflight import (
+    find_upgrade_problems,
+    select_newer_servers,
+)
 from tenantshift.orchestrator.core.command_sender import get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.postgres.password_rotation import copy_verifier
@@ -90,9 +98,11 @@ async def _check_databases(
     """Find what keeps a database of `source` from moving at all, or to one of the other servers."""
     try:
         inspections = await inspect_databases(core, source)
+        upgrade_findings = await _check_upgrades(core, source, facts, inspections)
     except TenantshiftError as error:
         return [(source, Finding("error", str(error), "run `tenantshift doctor` again"))]
     findings = [(source, finding) for finding in await find_unmanaged_data(core, source)]
+    findings += [(source, finding) for finding in upgrade_findings]
     users = defaultdict[str, list[str]](list)
     disconnected = defaultdict[str, list[str]](list)
     for item in inspections:
@@ -115,6 +125,20 @@ async def _check_databases(
                     f"{finding.problem}, which on {source} is used by {_join_subjects(subjects)}"
                 )
                 findings.append((target, replace(finding, problem=problem)))
+    return findings
+
+
+async def _check_upgrades(
+    core: OrchestratorCore, source: str, servers: Collection[str], inspections: list[Inspection]
+) -> list[Finding]:
+    """Compare the tenants of `source` with one server of each newer major version."""
+    tenants, findings = [item for item in inspections if item.tenant], []
+    for target in select_newer_servers(core, source, servers):
+        results = await find_upgrade_problems(core, source, target, [t.database for t in tenants])
+        version = core.fleet.get_resources(target).major_version
+        for item, problems in zip(tenants, results, strict=True):
+            prefix = f"{item.subject} cannot move to version {version}, because"
+            findings += [replace(f, problem=f"{prefix} {f.problem}") for f in problems]
     return findings
 
 

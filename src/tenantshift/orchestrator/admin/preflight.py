@@ -9,6 +9,7 @@ import msgspec
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
+from tenantshift.orchestrator.admin.upgrade_preflight import find_upgrade_problems
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.admin import PlanView
 from tenantshift.protocol.commands import ListUnmanagedData, describe_unmanaged_data
@@ -121,9 +122,11 @@ async def _list_blockers(
                     **get_postgres_recipient(core, target),
                 )
                 results = await core.commands.send(request, REQUEST_TIMEOUT_SECONDS)
-                for item, findings in zip(batch, results, strict=True):
+                databases = [item.database for item in batch]
+                upgrades = await find_upgrade_problems(core, source, target, databases)
+                for item, findings, upgrade_findings in zip(batch, results, upgrades, strict=True):
                     subject = f"tenant {item.tenant} cannot move to {target}"
-                    reasons += _describe_errors(subject, findings)
+                    reasons += _describe_errors(subject, findings + upgrade_findings)
     except TenantshiftError as error:
         reasons.append(f"the moves from {source} cannot be checked: {error}")
     return reasons

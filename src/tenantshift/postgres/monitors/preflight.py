@@ -11,10 +11,11 @@ from msgspec import Struct
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.postgres.access.indirect_roles import read_all_roles
 from tenantshift.postgres.fencing.write_fence import Fence
+from tenantshift.postgres.monitors.upgrade_preflight import UpgradePreflight
 from tenantshift.postgres.moves.driver import PostgresDriver
 from tenantshift.postgres.schema import unsupported
+from tenantshift.postgres.schema.differences import DIFFERENCE_KINDS
 from tenantshift.postgres.schema.environment import (
-    DIFFERENCE_PREFIXES,
     DatabaseEnvironment,
     check_environment,
     read_environment,
@@ -55,6 +56,7 @@ class Preflight:
         self._driver = driver
         self._server = driver.server
         self._trials = TrialRestorer(driver.server, driver.usage, driver.templates)
+        self.upgrades = UpgradePreflight(driver)
         self._acceptance_lock = asyncio.Lock()
 
     async def list_databases(self, request: preflight.ListDatabases) -> dict[str, str | None]:
@@ -151,7 +153,9 @@ class Preflight:
                 accepted = await unsupported.read_accepted_differences(session)
                 differences = await unsupported.find_unavoidable_differences(self._server, session)
                 known = accepted.union(differences)
-                if name not in known and not name.startswith(DIFFERENCE_PREFIXES):
+                if name not in known and not name.startswith(
+                    tuple(f"{k}:" for k in DIFFERENCE_KINDS)
+                ):
                     raise InvalidRequestError(
                         f"object={name!r} is not a difference that can be accepted; "
                         f"those of tenant {request.copy.tenant} are {sorted(known)}"

@@ -7,6 +7,9 @@ from tenantshift.postgres.schema.maintain_privilege import (
 )
 from tenantshift.postgres.sql.session import SqlSession
 
+PINNED_PATH_MARKER = "pg_tenantshift"
+"""Ends a `search_path` that an upgrade has given to a function. No schema can have this name."""
+
 _ANCESTORS = """
 WITH RECURSIVE ancestors(child, ancestor) AS (
     SELECT inhrelid, inhparent FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid
@@ -91,8 +94,9 @@ UNION ALL SELECT format('UPDATE pg_proc SET proconfig = %L WHERE oid = %L::regpr
         proconfig, oid::regprocedure)
     FROM pg_proc p WHERE oid >= 16384 AND proconfig IS NOT NULL
         AND NOT pg_is_other_temp_schema(pronamespace)
-        AND pronamespace <> 'pg_catalog'::regnamespace AND NOT EXISTS (
-            SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))
+        AND pronamespace <> 'pg_catalog'::regnamespace
+        AND (proconfig::text ~ ', {PINNED_PATH_MARKER}"' OR NOT EXISTS (
+            SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e')))
 """
 # Before version 17, a multirange type keeps its creator as owner when its range type gets another.
 _MULTIRANGE_OWNERS = """

@@ -2,26 +2,24 @@
 
 import contextlib
 import re
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec import Struct
 
 from tenantshift.postgres.schema.collations import find_changed_characters, probe_collations
 from tenantshift.postgres.schema.defaults import compare_defaults, read_result_defaults
+from tenantshift.postgres.schema.differences import format_acceptance_fix, is_accepted
 from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.tables import SqlTable
-from tenantshift.postgres.schema.unsupported import format_acceptance_fix, read_accepted_differences
+from tenantshift.postgres.schema.unsupported import read_accepted_differences
 from tenantshift.postgres.sql.binary_copy import RowChunk, RowDigest
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import DatabaseRole
 
-DIFFERENCE_PREFIXES = ("collation:", "file:", "index:", "oid:", "setting:", "zone:")
-"""Of the differences that only a move finds, and which an operator can accept."""
-
 _EXTENSIONS_QUERY = "SELECT ARRAY(SELECT extname::text FROM pg_extension)"
-# Each major version has its own rules for unaccent, as it has its own code for other functions.
+# Each major version has its own rules for unaccent, which `unaccent_rules` compares by character.
 _DICTIONARY_FILES_QUERY = r"""
 SELECT option[2] || CASE lower(option[1])
         WHEN 'stopwords' THEN '.stop' WHEN 'afffile' THEN '.affix' WHEN 'synonyms' THEN '.syn'
@@ -68,8 +66,6 @@ async def read_environment(
     settings = properties.collect_settings(roles)
     defaults = await read_result_defaults(server)
     files = dict(await session.fetch_rows(_DICTIONARY_FILES_QUERY))
-    zones = {item.partition("=")[2] for item in settings if item.lower().startswith("timezone=")}
-    zones = {zone for zone in {*zones, defaults["TimeZone"]} if not re.match("Etc/|UTC$", zone)}
     return DatabaseEnvironment(
         server.major_version,
         defaults,
@@ -77,10 +73,16 @@ async def read_environment(
         await session.fetch_value(_EXTENSIONS_QUERY),
         dict(await server.fetch_rows(_FILES_QUERY, list(files))),
         {file for file, is_versioned in files.items() if is_versioned},
-        {zone: await _hash_zone(server, zone) for zone in zones},
+        {zone: await _hash_zone(server, zone) for zone in list_time_zones(settings, defaults)},
         await probe_collations(server, session) if has_probes else {},
         await read_accepted_differences(session),
     )
+
+
+def list_time_zones(settings: Collection[str], defaults: Mapping[str, str]) -> set[str]:
+    """Return the zones that sessions start with, except those with a fixed offset."""
+    zones = {item.partition("=")[2] for item in settings if item.lower().startswith("timezone=")}
+    return {zone for zone in {*zones, defaults["TimeZone"]} if not re.match("Etc/|UTC$", zone)}
 
 
 async def _hash_zone(server: PostgresServer, zone: str) -> str | None:
@@ -110,8 +112,9 @@ async def check_environment(target: PostgresServer, source: DatabaseEnvironment)
             problems[f"zone:{zone}"] = (
                 f"time zone {zone} has other offsets on the target: install the same tzdata"
             )
-    for name in sorted(problems.keys() - source.accepted_differences):
-        raise _build_refusal(name, problems[name])
+    for name in sorted(problems):
+        if not is_accepted(name, source.accepted_differences):
+            raise _build_refusal(name, problems[name])
     return missing
 
 
@@ -133,7 +136,7 @@ class CollationCheck:
         probes = {
             name: probe
             for name, probe in source.collation_probes.items()
-            if _format_difference(name) not in source.accepted_differences
+            if not is_accepted(_format_difference(name), source.accepted_differences)
         }
         return cls(await find_changed_characters(target, session, probes), encoding)
 

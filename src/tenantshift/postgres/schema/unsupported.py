@@ -1,11 +1,11 @@
 """Finds the objects that prevent a move, because the target would not behave the same."""
 
 import contextlib
-import shlex
 from typing import NamedTuple
 
 import msgspec
 
+from tenantshift.postgres.schema.differences import format_acceptance_fix
 from tenantshift.postgres.schema.extract_fields import UNPRINTABLE_FIELDS_QUERY
 from tenantshift.postgres.schema.setting_readers import UNREPRODUCIBLE_INDEXES_QUERY
 from tenantshift.postgres.schema.stamp import KNOWN_CATALOGS
@@ -206,10 +206,6 @@ async def find_blockers(server: PostgresServer, session: SqlSession) -> list[Blo
             problem, condition = differences[name]
             blockers.append(Blocker(problem, format_acceptance_fix(name, condition)))
     return blockers
-
-
-def format_acceptance_fix(name: str, condition: str) -> str:
-    return f"if {condition}, run `tenantshift tenant accept-difference TENANT {shlex.quote(name)}`"
 
 
 async def refuse_unsupported_objects(server: PostgresServer, session: SqlSession) -> None:

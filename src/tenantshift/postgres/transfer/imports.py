@@ -35,6 +35,8 @@ from tenantshift.postgres.transfer.step_pipeline import StepPipeline
 from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.postgres.transfer.vacuum_counters import reset_vacuum_counters
 from tenantshift.postgres.transfer.writer import TargetWriter
+from tenantshift.postgres.upgrades.comparison import apply_upgrade, refuse_differences
+from tenantshift.postgres.upgrades.text_samples import find_text_differences
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import FailureCause, RefusedError, UnavailableError
 from tenantshift.protocol.types import CopyId, Footprint
@@ -246,6 +248,17 @@ class Import:
                     await (session or self._sessions[0]).execute(step.statement)
                 case messages.FinishRound():
                     await self._finish_round()
+                case messages.ReportVersion():
+                    return str(self._context.server.major_version)
+                case messages.CheckUpgrade():
+                    admin_session, worker_session = self._sessions[:2]
+                    await apply_upgrade(
+                        self._context.server, admin_session, worker_session, step.plan
+                    )
+                case messages.CheckText():
+                    refuse_differences(
+                        await find_text_differences(self._context.server, step.sample)
+                    )
                 case messages.AwaitImports():
                     await self._wait_for_other_imports()
                 case messages.BeginCutover():

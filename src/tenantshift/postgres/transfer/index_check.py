@@ -10,9 +10,10 @@ from collections.abc import Mapping
 
 import structlog
 
+from tenantshift.postgres.schema.differences import format_acceptance_fix, is_accepted
 from tenantshift.postgres.schema.settings import OwnerSettings, build_setting_statement
 from tenantshift.postgres.schema.tables import ALL_ROWS, COMPILED_LANGUAGES
-from tenantshift.postgres.schema.unsupported import format_acceptance_fix, read_accepted_differences
+from tenantshift.postgres.schema.unsupported import read_accepted_differences
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.protocol.errors import FailureCause, RefusedError
@@ -185,7 +186,9 @@ async def refuse_irreproducible_indexes(
     stop_words = await session.fetch_value(_STOP_WORDS_QUERY, configuration) if indexes else []
     for index, table, predicate, size_bytes, keys, probed_keys in indexes:
         difference = f"index:{index}"
-        if (not keys and not probed_keys and predicate == ALL_ROWS) or difference in accepted:
+        if (not keys and not probed_keys and predicate == ALL_ROWS) or is_accepted(
+            difference, accepted
+        ):
             continue
         source = reader.get_source(table)
         query = _build_mismatch_query(

@@ -7,12 +7,13 @@ paused agent does not delay it.
 
 import asyncio
 import contextlib
+from collections.abc import AsyncIterator
 
 from tenantshift.concurrency.tasks import discard_future
 from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import APPLICATION_NAME, PostgresServer
 from tenantshift.postgres.sql.session import SqlError, SqlSession
-from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.errors import RefusedError, UnavailableError
 
 MIN_BLOCKED_SECONDS = 0.025
 MAX_BLOCKED_SECONDS = 0.5
@@ -107,6 +108,27 @@ class LockWatchdog:
     def close(self) -> None:
         if self._watching:
             discard_future(self._watching)
+
+
+@contextlib.asynccontextmanager
+async def open_watched_session(
+    server: PostgresServer, database: str, encoding: str
+) -> AsyncIterator[SqlSession]:
+    """Yield a session that gives way to the application, and then raises `UnavailableError`."""
+    session = await server.open_session(database, encoding)
+    watchdog = LockWatchdog(server, session)
+    try:
+        with contextlib.closing(session):
+            await watchdog.start()
+            yield session
+    except (RefusedError, UnavailableError) as error:
+        conflict = await watchdog.find_conflict()
+        # pg_dump quotes the statement that has exceeded its timeout.
+        if conflict or "LOCK TABLE" in str(error):
+            raise UnavailableError(str(conflict or error)) from None
+        raise
+    finally:
+        watchdog.close()
 
 
 async def _watch_locks(session: SqlSession, body: str) -> None:

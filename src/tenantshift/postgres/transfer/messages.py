@@ -8,6 +8,8 @@ from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.schema.tables import SqlTable
 from tenantshift.postgres.schema.tablespaces import Tablespace
+from tenantshift.postgres.upgrades.comparison import UpgradePlan
+from tenantshift.postgres.upgrades.text_samples import TextSample
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.types import CopyId, Footprint
 
@@ -111,6 +113,22 @@ class FinishRound(BaseStep, frozen=True):
     """
 
 
+class ReportVersion(BaseStep, frozen=True):
+    """Adds the target's major version to the reply."""
+
+
+class CheckUpgrade(BaseStep, frozen=True):
+    """Follows the first round if the major versions differ. Also runs the plan's statements."""
+
+    plan: UpgradePlan
+
+
+class CheckText(BaseStep, frozen=True):
+    """Compares how the target's major version treats the text of some rows."""
+
+    sample: TextSample
+
+
 class AwaitImports(BaseStep, frozen=True):
     """Follows the first round of a tenant with traffic.
 
@@ -137,6 +155,9 @@ Step = (
     | Execute
     | Evaluate
     | FinishRound
+    | ReportVersion
+    | CheckUpgrade
+    | CheckText
     | AwaitImports
     | BeginCutover
 )

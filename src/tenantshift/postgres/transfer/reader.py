@@ -1,7 +1,7 @@
 """Reads a tenant's relations on the source, without running its code as a superuser."""
 
 from collections import defaultdict
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Container, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from tenantshift.postgres.schema.confinement import (
@@ -11,6 +11,7 @@ from tenantshift.postgres.schema.confinement import (
     build_read_function,
     create_substitute_role,
 )
+from tenantshift.postgres.schema.differences import format_acceptance_fix, is_accepted
 from tenantshift.postgres.schema.session_language import provide_language
 from tenantshift.postgres.schema.settings import build_setting_statement
 from tenantshift.postgres.schema.substitute_owner import (
@@ -20,7 +21,7 @@ from tenantshift.postgres.schema.substitute_owner import (
     is_permission_error,
 )
 from tenantshift.postgres.schema.tables import ALL_ROWS, BASE_TYPES, SqlTable
-from tenantshift.postgres.schema.unsupported import format_acceptance_fix, read_accepted_differences
+from tenantshift.postgres.schema.unsupported import read_accepted_differences
 from tenantshift.postgres.sql.binary_copy import (
     RowChunk,
     format_copy_out,
@@ -31,6 +32,7 @@ from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import row_queries
 from tenantshift.postgres.transfer.read_views import (
     EVENT_TRIGGER_QUERY,
+    VIEW_BATCH_SIZE,
     ReadView,
     create_read_views,
     drop_read_views,
@@ -42,6 +44,8 @@ RELATION_BATCH_SIZE = 100
 MAX_QUERY_BYTES = 64 << 20
 """The server buffers the result of a confined query, so a large table is read in parts."""
 MAX_REPETITION_COUNT = 5
+MAX_INSPECTED_TABLE_COUNT = VIEW_BATCH_SIZE // 2
+"""Each table needs up to two views, and only the first batch of them ends with its session."""
 
 _WITHOUT_INDEXES = {f"enable_{scan}": "off" for scan in ("indexscan", "bitmapscan", "nestloop")}
 _DATATYPE_MISMATCH_SQLSTATE = "42804"
@@ -124,8 +128,11 @@ class SourceReader:
         self._prepared_names: set[str] | None = None
         self._accepted_differences: set[str] = set()
 
-    async def prepare_session(self) -> None:
-        """Create the temporary objects. The session must not be in a transaction."""
+    async def prepare_session(self, inspected_tables: Container[str] | None = None) -> None:
+        """Create the temporary objects. The session must not be in a transaction.
+
+        With `inspected_tables`, it reads only those, and does not disturb an export.
+        """
         if trigger := await self._session.fetch_value(EVENT_TRIGGER_QUERY):
             raise RefusedError(
                 f"event trigger {trigger} would fire during the copy: disable it during the move",
@@ -145,6 +152,8 @@ class SourceReader:
             inliner_oid,
             inliner,
         ) in self._access_rows:
+            if inspected_tables is not None and name not in inspected_tables:
+                continue
             roles[role_oid], view = role, ReadView(name, oid, role_oid, is_sequence)
             preparation: tuple[str, ...] = ()
             if inliner_oid:
@@ -164,7 +173,8 @@ class SourceReader:
             text for role in roles.items() for text in build_read_function(*role, language)
         ]
         await self._session.execute(SUPPRESS_EVENT_TRIGGERS, *functions, _DELETE_ROLE_DEPENDENCIES)
-        await drop_read_views(self._session)
+        if inspected_tables is None:
+            await drop_read_views(self._session)
         await create_read_views(self._session, views, language)
 
     async def check_relations_unchanged(self) -> None:
@@ -298,7 +308,8 @@ class SourceReader:
         """A plain `oid` keeps its number, and the object that it identifies does not."""
         for column in table.columns if table.name in self._access else ():
             difference = "oid:" + f"{table.name}.{column.name}".replace('"', "")
-            if column.type_name not in ("oid", "oid[]") or difference in self._accepted_differences:
+            is_oid = column.type_name in ("oid", "oid[]")
+            if not is_oid or is_accepted(difference, self._accepted_differences):
                 continue
             query = (
                 f"SELECT FROM {self.get_source(table.name)} t "

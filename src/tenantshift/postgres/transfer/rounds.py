@@ -27,16 +27,20 @@ from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT, ChangeSt
 from tenantshift.postgres.transfer.changes import ChangeSet, LocatorKind
 from tenantshift.postgres.transfer.index_check import refuse_irreproducible_indexes
 from tenantshift.postgres.transfer.large_objects import LARGE_OBJECT_TABLES
-from tenantshift.postgres.transfer.messages import Execute, FinishRound
+from tenantshift.postgres.transfer.messages import CheckUpgrade, Execute, FinishRound, ReportVersion
 from tenantshift.postgres.transfer.reader import SourceReader
+from tenantshift.postgres.transfer.row_checks import RowChecks
 from tenantshift.postgres.transfer.row_versions import MAX_UNTRACKED_BYTES, RowVersionScanner
 from tenantshift.postgres.transfer.rows import RowCopier
 from tenantshift.postgres.transfer.schema_export import SchemaExport
 from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.postgres.transfer.sequences import SequenceCopier
 from tenantshift.postgres.transfer.statistics import send_statistics
+from tenantshift.postgres.transfer.text_check import TextCheck
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import Footprint
+
+_VERSION_SUBJECT = "the major version"
 
 
 class RoundCopier:
@@ -59,6 +63,7 @@ class RoundCopier:
         self._stream = stream
         self._sender = sender
         self._rows = RowCopier(reader, sender)
+        self._row_checks = RowChecks(session)
         self._scanner = RowVersionScanner(reader, self._measure_tables)
         self._sequences = SequenceCopier(session, reader, sender)
         self._tables: dict[str, SqlTable] = {}
@@ -106,7 +111,14 @@ class RoundCopier:
         await self._sequences.read_initial_states()
         states = await self._reader.evaluate_queries(self._sequences.state_queries)
         await self._sequences.send_changes(states)
-        await self._finish_round()
+        await self._sender.add_step(ReportVersion(_VERSION_SUBJECT))
+        self._sender.expect_result(_VERSION_SUBJECT, None)
+        target_version = int((await self._finish_round())[_VERSION_SUBJECT])
+        if target_version != self._session.major_version:
+            plan, sampler = await self._schema.plan_upgrade(target_version)
+            await self._sender.add_step(CheckUpgrade("the database", plan))
+            await self._sender.verify_results()
+            self._row_checks.add_check(TextCheck(sampler, self._reader, self._sender))
 
     async def copy_changes(self, verify_whole_tables: bool = False) -> None:
         """Each round verifies the rows that it copies.
@@ -126,9 +138,11 @@ class RoundCopier:
             patched_names = changes.locator_kinds.keys() - replaced_names
             patched = [self._tables[name] for name in sorted(patched_names)]
             failed = await self._rows.apply_changes(changes, patched)
+            await self._row_checks.check_changed_rows(changes, patched)
         replaced_names |= self._add_routed_siblings({table.name for table in failed})
         replaced = await self._measure_tables(replaced_names)
         await self._rows.replace_tables(replaced)
+        await self._row_checks.check_whole_tables(replaced_names)
         self.recopied_keyless_tables = [
             t.name for t in replaced if not t.key and t.size.size_bytes > MAX_UNTRACKED_BYTES
         ]
@@ -159,10 +173,14 @@ class RoundCopier:
         ((versions_hash,),) = await fetch_fields(self._session, BEGIN_SNAPSHOT, statement)
         return versions_hash
 
-    async def _finish_round(self) -> None:
+    async def _finish_round(self) -> dict[str, str]:
+        """Return the target's results that had no expected value, by subject."""
         await self._sender.add_step(FinishRound("the indexes and constraints"))
-        await gather_all([self._sender.verify_results(), self._session.execute("COMMIT")])
+        results, _ = await gather_pair(
+            self._sender.verify_results(), self._session.execute("COMMIT")
+        )
         self.last_round_seconds = asyncio.get_running_loop().time() - self._round_started_at
+        return results
 
     async def _find_rewritten_tables(self, versions_hash: bytes) -> set[str]:
         if versions_hash == self._versions_hash:

@@ -40,6 +40,20 @@ def _describe_table(table: SqlTable) -> str:
     return table.target_name
 
 
+def build_locator_condition(
+    table: SqlTable, kind: LocatorKind, locators: list[bytes]
+) -> str | None:
+    """Return the condition that selects the rows, or None if `locators` are their values."""
+    match kind:
+        case LocatorKind.KEY:
+            return row_queries.build_key_condition(table, locators)
+        case LocatorKind.POSITION:
+            positions = row_queries.build_position_condition(locators)
+            return f"{positions} AND {row_queries.build_file_condition(table)}"
+        case LocatorKind.VALUES:
+            return None
+
+
 class RowCopier:
     """A list of whole tables must have all partitions of a `routing_parent`, or none."""
 
@@ -133,19 +147,12 @@ class RowCopier:
     def _read_new_rows(
         self, table: SqlTable, kind: LocatorKind, locators: list[bytes]
     ) -> AsyncIterator[RowChunk]:
-        match kind:
-            case LocatorKind.KEY:
-                condition = row_queries.build_key_condition(table, locators)
-                uses_indexes = table.name not in self._tables_with_unreliable_index
-                return self._reader.read_rows(table, condition, uses_indexes)
-            case LocatorKind.POSITION:
-                condition = row_queries.build_position_condition(locators)
-                condition += f" AND {row_queries.build_file_condition(table)}"
-                return self._reader.read_rows(table, condition)
-            case LocatorKind.VALUES:
-                types = [column.transfer_type for column in table.columns]
-                query = row_queries.build_values(types, locators)
-                return self._reader.read_query(table.name, query, types)
+        if condition := build_locator_condition(table, kind, locators):
+            is_unreliable = table.name in self._tables_with_unreliable_index
+            uses_indexes = kind is not LocatorKind.KEY or not is_unreliable
+            return self._reader.read_rows(table, condition, uses_indexes)
+        types = [column.transfer_type for column in table.columns]
+        return self._reader.read_query(table.name, row_queries.build_values(types, locators), types)
 
     async def _send_rows(
         self,

@@ -1,6 +1,7 @@
 """Has the target create a database with the source's schema, and detects later changes to it."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable
 
 from tenantshift.concurrency.tasks import discard_future, gather_all
@@ -30,6 +31,8 @@ from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
 from tenantshift.postgres.transfer.messages import BeginImport, CreateDatabase
 from tenantshift.postgres.transfer.sender import StepSender
+from tenantshift.postgres.upgrades.comparison import UpgradePlan, plan_upgrade
+from tenantshift.postgres.upgrades.text_samples import TextSampler
 from tenantshift.protocol.types import Footprint
 
 
@@ -108,6 +111,13 @@ class SchemaExport:
         await self._check_stamp()  # pg_dump prints definitions that are newer than the snapshot.
         self.is_session_idle = True
         return CreateDatabase("the database", schema)
+
+    async def plan_upgrade(self, target_version: int) -> tuple[UpgradePlan, TextSampler]:
+        """The schema stamp detects any change since the first snapshot."""
+        settings = self._properties.collect_settings(self._roles.roles)
+        session = await self._server.open_session(self._database, self._properties.client_encoding)
+        with contextlib.closing(session):
+            return await plan_upgrade(self._server, session, settings, target_version)
 
     async def check_catalogs(self) -> None:
         await gather_all([self._check_stamp(), refuse_shared_objects(self._server, self._database)])

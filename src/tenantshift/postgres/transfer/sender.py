@@ -134,15 +134,22 @@ class StepSender:
 
         self._batches.append(asyncio.create_task(send_in_order()))
 
-    async def verify_results(self) -> None:
-        """Return once the target has applied every step, with the expected results."""
+    async def verify_results(self) -> dict[str, str]:
+        """Return once the target has applied every step, with the expected results.
+
+        The return value has the results that had no expected value, by subject.
+        """
         await self.flush()
         await self._shorten_queue(0)
+        unchecked_results = {}
         for (subject, expected), actual in zip(self._expected, self._results, strict=True):
-            if expected is not None:
+            if expected is None:
+                unchecked_results[subject] = actual
+            else:
                 check_result(subject, actual, expected)
         self._expected.clear()
         self._results.clear()
+        return unchecked_results
 
     async def _send_batch(self, request: ApplyBatch, size_bytes: int) -> None:
         async def send_request() -> list[str] | None:

@@ -324,12 +324,21 @@ class TemplateCache:
         roles: list[SchemaRole],
         footprint: Footprint,
     ) -> None:
-        """Restore and verify `schema` in a temporary database, if `footprint` fits the budget."""
+        """Restore and verify `schema` in a temporary database."""
+        async with self.restore_temporarily(properties, schema, footprint) as database:
+            await self._verify_database(database, properties, schema, roles)
+
+    @contextlib.asynccontextmanager
+    async def restore_temporarily(
+        self, properties: DatabaseProperties, schema: SchemaDefinition, footprint: Footprint
+    ) -> AsyncIterator[str]:
+        """Yield the name of a database with `schema`, if `footprint` fits the budget."""
         self._ledger.check_capacity(self._usage.get_usage() + footprint + footprint)
         name = f"{TEMPLATE_PREFIX}trial_{secrets.token_hex(8)}"
         with self._usage.count_pending_files(footprint):
             try:
-                await self._restore_database(name, properties, schema, roles)
+                await self._create_schema(name, properties, schema)
+                yield name
             finally:
                 self._discarded_names.add(name)
                 await self._usage.drop_database(name)
@@ -342,6 +351,16 @@ class TemplateCache:
         roles: list[SchemaRole],
         reserved_oids: Sequence[int] = (),
     ) -> set[int]:
+        await self._create_schema(database, properties, schema, reserved_oids)
+        return await self._verify_database(database, properties, schema, roles)
+
+    async def _create_schema(
+        self,
+        database: str,
+        properties: DatabaseProperties,
+        schema: SchemaDefinition,
+        reserved_oids: Sequence[int] = (),
+    ) -> None:
         encoding = properties.client_encoding
         try:
             await self._run_creation(properties.build_create_statement(database, "template0"))
@@ -360,7 +379,6 @@ class TemplateCache:
                     cause=FailureCause.TARGET,
                 ) from None
             raise
-        return await self._verify_database(database, properties, schema, roles)
 
     async def _verify_database(
         self,

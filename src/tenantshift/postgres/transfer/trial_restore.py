@@ -5,9 +5,10 @@ was altered. One successful trial covers every database in which those objects a
 """
 
 import asyncio
-import contextlib
 import hashlib
 import re
+from collections import defaultdict
+from collections.abc import Container
 
 from tenantshift.postgres.lifecycle.usage import UsageTracker
 from tenantshift.postgres.schema.definition import (
@@ -26,7 +27,7 @@ from tenantshift.postgres.schema.unsupported import refuse_unsupported_objects
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
-from tenantshift.postgres.transfer.lock_watchdog import LockWatchdog
+from tenantshift.postgres.transfer.lock_watchdog import open_watched_session
 from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.protocol.errors import BudgetExceededError, RefusedError, UnavailableError
 from tenantshift.protocol.postgres import EMPTY_DATABASE, Finding
@@ -46,6 +47,42 @@ SELECT true FROM pg_cast c WHERE oid >= 16384 AND NOT EXISTS (
 """
 
 
+async def dump_trial_schema(
+    server: PostgresServer,
+    session: SqlSession,
+    properties: DatabaseProperties,
+    roles: list[SchemaRole],
+    known_keys: Container[bytes],
+) -> tuple[bytes, SchemaDefinition | None]:
+    """Return the hash of the database's inventory, and its schema unless `known_keys` has that."""
+    await session.execute(BEGIN_SNAPSHOT, f"SET lock_timeout = '{LOCK_TIMEOUT_SECONDS}s'")
+    snapshot = await session.fetch_value("SELECT pg_export_snapshot()")
+    inventory = await read_inventory(session, roles)
+    key = hash_inventory(inventory, properties)
+    if key in known_keys:
+        await session.execute("COMMIT")
+        return key, None
+    await refuse_unsupported_objects(server, session)
+    stamp = await read_schema_stamp(session)
+    timeout = f"--lock-wait-timeout={LOCK_TIMEOUT_SECONDS}s"
+    database, encoding = session.info.dbname, properties.client_encoding
+    script = await dump_schema(server, database, snapshot, encoding, timeout)
+    schema = await build_definition(session, script, inventory, properties, roles)
+    await session.execute("COMMIT")
+    try:  # pg_dump prints definitions that are newer than the snapshot.
+        await check_schema_stamp(
+            session, stamp, lambda: find_different_object(session, roles, inventory)
+        )
+    except RefusedError as error:
+        raise UnavailableError(str(error)) from None
+    return key, schema
+
+
+async def estimate_trial_footprint(usage: UsageTracker, database: str) -> Footprint:
+    file_count = (await usage.measure_database(database)).file_count
+    return Footprint(file_count, EMPTY_DATABASE.size_bytes + file_count * EMPTY_RELATION_BYTES)
+
+
 class TrialRestorer:
     def __init__(
         self, server: PostgresServer, usage: UsageTracker, templates: TemplateCache
@@ -55,7 +92,8 @@ class TrialRestorer:
         self._templates = templates
         self._lock = asyncio.Lock()
         self._restorable_hashes: set[bytes] = set()
-        self._mismatches: dict[bytes, Finding] = {}  # by the hash of the whole inventory
+        # By the roles, which a finding can name, and the hash of the whole inventory.
+        self._mismatches = defaultdict[tuple[SchemaRole, ...], dict[bytes, Finding]](dict)
 
     async def find_restore_problems(self, session: SqlSession, database: str) -> list[Finding]:
         roles = await read_schema_roles(self._server, database)
@@ -76,21 +114,18 @@ class TrialRestorer:
 
     async def _run_trial(self, database: str, roles: list[SchemaRole]) -> Finding | None:
         properties = await read_properties(self._server, database)
-        session = await self._server.open_session(database, properties.client_encoding)
-        watchdog = LockWatchdog(self._server, session)
+        server, encoding = self._server, properties.client_encoding
+        mismatches = self._mismatches[tuple(roles)]
         try:
-            with contextlib.closing(session):
-                await watchdog.start()
-                key, schema = await self._dump_schema(session, database, properties, roles)
-        except (RefusedError, UnavailableError) as error:
-            conflict = await watchdog.find_conflict()
-            # pg_dump quotes the statement that has exceeded its timeout.
-            if conflict or isinstance(error, UnavailableError) or "LOCK TABLE" in str(error):
-                problem = f"its schema cannot be dumped now: {conflict or error}"
-                return Finding("warning", problem, "check again when no migration is running")
+            async with open_watched_session(server, database, encoding) as session:
+                key, schema = await dump_trial_schema(
+                    server, session, properties, roles, mismatches
+                )
+        except UnavailableError as error:
+            problem = f"its schema cannot be dumped now: {error}"
+            return Finding("warning", problem, "check again when no migration is running")
+        except RefusedError as error:
             return Finding("error", f"a dump of its schema fails: {error}", "alter that object")
-        finally:
-            watchdog.close()
         try:
             if schema:
                 await self._restore_schema(key, database, properties, schema, roles)
@@ -100,36 +135,7 @@ class TrialRestorer:
         except RefusedError as error:
             problem = f"a trial restore of its schema fails: {error}"
             return Finding("error", problem, "alter or drop that object")
-        return self._mismatches.get(key)
-
-    async def _dump_schema(
-        self,
-        session: SqlSession,
-        database: str,
-        properties: DatabaseProperties,
-        roles: list[SchemaRole],
-    ) -> tuple[bytes, SchemaDefinition | None]:
-        """Return the key in `_mismatches`, and the schema unless that has the key."""
-        await session.execute(BEGIN_SNAPSHOT, f"SET lock_timeout = '{LOCK_TIMEOUT_SECONDS}s'")
-        snapshot = await session.fetch_value("SELECT pg_export_snapshot()")
-        inventory = await read_inventory(session, roles)
-        key = hash_inventory(inventory, properties) + repr(roles).encode()
-        if key in self._mismatches:
-            return key, None
-        await refuse_unsupported_objects(self._server, session)
-        stamp = await read_schema_stamp(session)
-        timeout = f"--lock-wait-timeout={LOCK_TIMEOUT_SECONDS}s"
-        encoding = properties.client_encoding
-        script = await dump_schema(self._server, database, snapshot, encoding, timeout)
-        schema = await build_definition(session, script, inventory, properties, roles)
-        await session.execute("COMMIT")
-        try:  # pg_dump prints definitions that are newer than the snapshot.
-            await check_schema_stamp(
-                session, stamp, lambda: find_different_object(session, roles, inventory)
-            )
-        except RefusedError as error:
-            raise UnavailableError(str(error)) from None
-        return key, schema
+        return mismatches.get(key)
 
     async def _restore_schema(
         self,
@@ -139,11 +145,10 @@ class TrialRestorer:
         schema: SchemaDefinition,
         roles: list[SchemaRole],
     ) -> None:
-        file_count = (await self._usage.measure_database(database)).file_count
-        size_bytes = EMPTY_DATABASE.size_bytes + file_count * EMPTY_RELATION_BYTES
+        footprint = await estimate_trial_footprint(self._usage, database)
         try:
-            await self._templates.try_restore(
-                properties, schema, roles, Footprint(file_count, size_bytes)
-            )
+            await self._templates.try_restore(properties, schema, roles, footprint)
         except SchemaMismatchError as error:
-            self._mismatches[key] = Finding("error", error.problem, UNDUMPED_CHANGE_FIX)
+            self._mismatches[tuple(roles)][key] = Finding(
+                "error", error.problem, UNDUMPED_CHANGE_FIX
+            )

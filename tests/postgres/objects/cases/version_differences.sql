@@ -8,6 +8,9 @@ CREATE TABLE event (id bigint GENERATED ALWAYS AS IDENTITY, day int NOT NULL, PR
 CREATE TABLE event_0 PARTITION OF event FOR VALUES FROM (0) TO (10);
 COMMENT ON SCHEMA public IS NULL;
 
+-- accepted differences
+built-in:*
+
 -- during move
 INSERT INTO change_log ("system_user") VALUES ('batch');
 INSERT INTO event (day) VALUES (1);

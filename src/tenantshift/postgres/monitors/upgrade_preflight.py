@@ -1,0 +1,174 @@
+"""Runs the checks of a move to another major version in advance, for `doctor` and dry runs."""
+
+import asyncio
+import contextlib
+from collections import OrderedDict
+from functools import partial
+from typing import NamedTuple, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from tenantshift.concurrency.tasks import map_concurrently
+from tenantshift.postgres.moves.driver import PostgresDriver
+from tenantshift.postgres.schema.confinement import create_substitute_role
+from tenantshift.postgres.schema.definition import SchemaDefinition
+from tenantshift.postgres.schema.properties import DatabaseProperties, read_properties
+from tenantshift.postgres.schema.roles import read_database_roles
+from tenantshift.postgres.schema.schema_roles import read_schema_roles
+from tenantshift.postgres.schema.tables import ALL_ROWS
+from tenantshift.postgres.schema.unsupported import find_blockers
+from tenantshift.postgres.sql.quoting import quote_identifier
+from tenantshift.postgres.transfer.lock_watchdog import open_watched_session
+from tenantshift.postgres.transfer.reader import MAX_INSPECTED_TABLE_COUNT, SourceReader
+from tenantshift.postgres.transfer.trial_restore import dump_trial_schema, estimate_trial_footprint
+from tenantshift.postgres.upgrades import comparison
+from tenantshift.postgres.upgrades.function_bodies import validate_function_bodies
+from tenantshift.postgres.upgrades.text_samples import (
+    TextSample,
+    TextSampler,
+    find_text_differences,
+)
+from tenantshift.postgres.upgrades.trial_schema import remove_roles
+from tenantshift.protocol import preflight
+from tenantshift.protocol.errors import BudgetExceededError, RefusedError, UnavailableError
+from tenantshift.protocol.postgres import Finding
+from tenantshift.protocol.types import Footprint
+
+MAX_CONCURRENT_INSPECTIONS = 4
+MAX_CACHED_SCHEMAS = 16
+TRIAL_MAX_AGE_SECONDS = 60.0
+"""The operator may install a missing extension or locale, and then repeat the dry run."""
+
+KeyT = TypeVar("KeyT")
+ValueT = TypeVar("ValueT")
+
+
+class _Upgrade(Struct, frozen=True):
+    plan: comparison.UpgradePlan
+    text: TextSample
+    properties: DatabaseProperties
+    schema: SchemaDefinition  # without roles
+    footprint: Footprint
+
+
+class _Trial(NamedTuple):
+    """Only a successful restore is cached."""
+
+    finished_at: float
+    body_errors: dict[str, str | None]
+
+
+def _store_bounded(cache: OrderedDict[KeyT, ValueT], key: KeyT, value: ValueT) -> None:
+    cache[key] = value
+    if len(cache) > MAX_CACHED_SCHEMAS:
+        cache.popitem(last=False)
+
+
+def _describe_failure(error: Exception) -> Finding:
+    problem = f"its comparison with the target's version failed ({error})"
+    return Finding("error", problem, "run the command again")
+
+
+class UpgradePreflight:
+    """Databases with equal schemas share one dump on the source, and one restore on the target."""
+
+    def __init__(self, driver: PostgresDriver) -> None:
+        self._driver = driver
+        self._server = driver.server
+        self._schemas = OrderedDict[tuple[bytes, int], SchemaDefinition]()
+        self._trials = OrderedDict[tuple[str, str], _Trial]()
+        self._trial_lock = asyncio.Lock()
+
+    async def inspect_upgrades(
+        self, request: preflight.InspectUpgrades
+    ) -> list[preflight.DatabaseFacts]:
+        inspect = partial(self._inspect_upgrade, request.target_version)
+        return await map_concurrently(inspect, request.databases, MAX_CONCURRENT_INSPECTIONS)
+
+    async def _inspect_upgrade(self, target_version: int, database: str) -> preflight.DatabaseFacts:
+        try:
+            upgrade = await self._read_upgrade(database, target_version)
+        except (RefusedError, UnavailableError) as error:
+            return preflight.DatabaseFacts([_describe_failure(error)])
+        return preflight.DatabaseFacts([], [], msgspec.msgpack.encode(upgrade) if upgrade else b"")
+
+    async def _read_upgrade(self, database: str, target_version: int) -> _Upgrade | None:
+        """Return None for a database that cannot move at all, which `InspectDatabases` reports."""
+        server = self._server
+        properties = await read_properties(server, database)
+        roles = await read_schema_roles(server, database)
+        async with open_watched_session(server, database, properties.client_encoding) as session:
+            if await find_blockers(server, session):
+                return None
+            known = {key: s for (key, v), s in self._schemas.items() if v == target_version}
+            key, schema = await dump_trial_schema(server, session, properties, roles, known)
+            if schema:
+                names = {quote_identifier(r.name).encode(session.info.encoding) for r in roles}
+                known[key] = await asyncio.to_thread(remove_roles, schema, names, target_version)
+                _store_bounded(self._schemas, (key, target_version), known[key])
+            settings = properties.collect_settings(
+                (await read_database_roles(server, database)).roles
+            )
+            plan, sampler = await comparison.plan_upgrade(server, session, settings, target_version)
+        text = await self._sample_text(database, properties, plan, sampler)
+        footprint = await estimate_trial_footprint(self._driver.usage, database)
+        return _Upgrade(plan, text, properties, known[key], footprint)
+
+    async def _sample_text(
+        self,
+        database: str,
+        properties: DatabaseProperties,
+        plan: comparison.UpgradePlan,
+        sampler: TextSampler,
+    ) -> TextSample:
+        sample, names, encoding = TextSample(), sampler.table_names, properties.client_encoding
+        for start in range(0, len(names), MAX_INSPECTED_TABLE_COUNT):
+            batch = names[start : start + MAX_INSPECTED_TABLE_COUNT]
+            async with open_watched_session(self._server, database, encoding) as session:
+                reader = SourceReader(session, plan.search_path)
+                await reader.prepare_session(batch)
+                for name in batch:
+                    await session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+                    sample = sample.combine(await sampler.sample_rows(reader, name, ALL_ROWS))
+                    await session.execute("ROLLBACK")
+        return sample
+
+    async def check_upgrades(self, request: preflight.CheckUpgrades) -> list[list[Finding]]:
+        return await map_concurrently(
+            self._check_upgrade, request.requirements, MAX_CONCURRENT_INSPECTIONS
+        )
+
+    async def _check_upgrade(self, encoded: bytes) -> list[Finding]:
+        upgrade = msgspec.msgpack.decode(encoded, type=_Upgrade)
+        findings, body_errors = [], {}
+        try:
+            body_errors = await self._try_restore(upgrade)
+        except (BudgetExceededError, UnavailableError) as error:
+            findings.append(_describe_failure(error))
+        except RefusedError as error:
+            problem = f"the target's version rejects its schema ({error})"
+            findings.append(Finding("error", problem, "alter or drop that object"))
+        differences = [
+            *await comparison.find_schema_differences(self._server, upgrade.plan, body_errors),
+            *await find_text_differences(self._server, upgrade.text),
+        ]
+        return findings + comparison.list_findings(differences, upgrade.plan.accepted_names)
+
+    async def _try_restore(self, upgrade: _Upgrade) -> dict[str, str | None]:
+        """Return the result of `validate_function_bodies`."""
+        server, properties, search_path = self._server, upgrade.properties, upgrade.plan.search_path
+        key, get_time = (upgrade.schema.fingerprint, search_path), asyncio.get_running_loop().time
+        async with self._trial_lock:
+            trial = self._trials.get(key)
+            if trial and get_time() - trial.finished_at < TRIAL_MAX_AGE_SECONDS:
+                return trial.body_errors
+            async with server.borrow_session() as session:
+                await create_substitute_role(session)
+            restore = self._driver.templates.restore_temporarily
+            async with restore(properties, upgrade.schema, upgrade.footprint) as database:
+                session = await server.open_session(database, properties.client_encoding)
+                with contextlib.closing(session):
+                    body_errors = await validate_function_bodies(session, search_path)
+            _store_bounded(self._trials, key, _Trial(get_time(), body_errors))
+        return body_errors

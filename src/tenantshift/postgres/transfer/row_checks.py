@@ -1,0 +1,59 @@
+"""Applies checks of the source's rows to every row that a move copies, including the last ones."""
+
+from collections.abc import Collection, Sequence
+from typing import Protocol
+
+from tenantshift.postgres.schema.tables import ALL_ROWS, SqlTable
+from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.postgres.transfer.changes import ChangeSet
+from tenantshift.postgres.transfer.rows import build_locator_condition
+
+_SNAPSHOT_XMIN_QUERY = "SELECT pg_snapshot_xmin(pg_current_snapshot())::xid::text"
+
+
+class RowCheck(Protocol):
+    table_names: set[str]
+
+    async def check_rows(self, name: str, condition: str) -> None:
+        """Refuse the move because of a row `t` of the table that satisfies `condition`."""
+
+
+class RowChecks:
+    """Each round calls `check_changed_rows`, if it has any, and then `check_whole_tables`."""
+
+    def __init__(self, session: SqlSession) -> None:
+        """`session` has the rounds' snapshots."""
+        self._session = session
+        self._checks: list[RowCheck] = []
+        self._new_checks: list[RowCheck] = []
+        self._previous_xmin = ""
+
+    def add_check(self, check: RowCheck) -> None:
+        """The next `check_whole_tables` applies it to all rows."""
+        if check.table_names:
+            self._new_checks.append(check)
+
+    async def check_changed_rows(self, changes: ChangeSet, tables: Sequence[SqlTable]) -> None:
+        for check in self._checks:
+            for table in (table for table in tables if table.name in check.table_names):
+                kind = changes.locator_kinds[table.name]
+                for rows in changes.iterate_new_rows(table.name):
+                    condition = build_locator_condition(table, kind, rows.locators)
+                    await check.check_rows(table.name, condition or self._build_age_condition())
+                    if not condition:
+                        break
+
+    def _build_age_condition(self) -> str:
+        """Select at least the rows that the previous snapshot did not show."""
+        return f"pg_catalog.age(t.xmin) <= pg_catalog.age('{self._previous_xmin}'::pg_catalog.xid)"
+
+    async def check_whole_tables(self, replaced_names: Collection[str] = ()) -> None:
+        for check in (*self._checks, *self._new_checks):
+            is_new = check in self._new_checks
+            for name in sorted(check.table_names):
+                if is_new or name in replaced_names:
+                    await check.check_rows(name, ALL_ROWS)
+        self._checks += self._new_checks
+        self._new_checks = []
+        if self._checks:
+            self._previous_xmin = await self._session.fetch_value(_SNAPSHOT_XMIN_QUERY)
