@@ -56,6 +56,7 @@
 - [Restoring a PostgreSQL schema exactly](postgres-schema-restore.md)
 - [Templates for schemas that differ](postgres-templates.md)
 - [Names, roles and type OIDs across a move](postgres-access.md)
+- [One stateless check of who can read a tenant](connect-boundary.md)
 - [Differences between two servers' environments](postgres-environment.md)
 - [The speed of the PostgreSQL row copy](postgres-copy-speed.md)
 - [The speed of a PostgreSQL drain](postgres-drain-speed.md)

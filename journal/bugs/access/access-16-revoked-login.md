@@ -29,3 +29,5 @@ of it, so that server equals one that never had the role, whose tenants must mov
 
 **Test.** `tests/postgres/access/test_revocations.py` and `test_role_changes.py`. The follow-up has
 `test_revoked_login_blocks_the_first_move` and the test after it.
+
+**Outcome.** The [stateless check](../../design/connect-boundary.md) replaced the history, and the remainder is fixed: the target's login is refused whether or not the source ever had it.

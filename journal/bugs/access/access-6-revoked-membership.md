@@ -19,3 +19,5 @@ customers are all in one group.
 
 **Test.** `tests/postgres/access/test_revocations.py`, and the seeded comparison with tenants that never move in
 `test_role_changes.py`.
+
+**Outcome.** The [stateless check](../../design/connect-boundary.md) replaced these lists, and the remainder is fixed. A return now revokes the outdated membership of a group that no other database uses.

@@ -17,3 +17,5 @@ on the source shows no revocation, and a refusal would stop ordinary returns.
 
 **Test.** `test_revoked_member_with_createrole_blocks_the_return` in tests/postgres/access/test_grantors.py, the last test there, and the last one in test_foreign_groups.py.
 Two expected failures in test_grantors.py show the remainder and the refused return.
+
+**Outcome.** The [stateless check](../../design/connect-boundary.md) counts `ADMIN OPTION` as access, and a return revokes a login's outdated membership. The remainder and the refused return are fixed.

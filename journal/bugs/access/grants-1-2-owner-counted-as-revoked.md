@@ -8,3 +8,5 @@ after a deletion, or a `NOLOGIN` that was undone, then refused the moves of the 
 **Fix.** A database's owner and a role that an agent tracks leave that table. A role that can log in when its tenant leaves loses its revocations.
 
 **Test.** `test_login_that_becomes_another_tenants_owner_blocks_no_move` in tests/postgres/access/test_revocations.py.
+
+**Outcome.** The [stateless check](../../design/connect-boundary.md) removed that table.

@@ -8,3 +8,5 @@ customers' groups merge. And a tenant could not return to the server where it ha
 **Fix.** Only direct uses count, outside the maintenance database. That departure counts too, because a refused import records none for a group.
 
 **Test.** `test_common_member_does_not_merge_the_groups_of_two_customers` in tests/postgres/access/test_roles.py, and the test after it.
+
+**Outcome.** The [stateless check](../../design/connect-boundary.md) no longer distinguishes shared from private groups.

@@ -25,3 +25,5 @@ with a random salt, and no process has the passwords. The first must move and th
 **Test.** `test_intermediate_password_blocks_the_return` in tests/postgres/access/test_revocations.py. Its case `alter` always fails:
 a lock keeps the agent from sampling between the two changes.
 `test_rotation_that_the_target_missed_blocks_a_move` covers the follow-up.
+
+**Outcome.** The [stateless check](../../design/connect-boundary.md) refuses every other hash, unless the stored password matches both. The remainder is fixed.

@@ -11,3 +11,5 @@
 **Cost.** An unrelated login of that name on the target also refuses the move, until `tenant roles --exclude`.
 
 **Test.** `test_login_that_is_revoked_after_a_rotation_blocks_the_return` in tests/postgres/access/test_revocations.py.
+
+**Outcome.** The [stateless check](../../design/connect-boundary.md) replaced the history.

@@ -14,3 +14,5 @@ refuse every move to that customer's server.
 **Cost.** Each move sends one name for each role of the source.
 
 **Test.** `test_last_revoked_member_of_a_shared_owner_blocks_the_first_move` in tests/postgres/access/test_revocations.py.
+
+**Outcome.** The [stateless check](../../design/connect-boundary.md) replaced the lists of names and members.

@@ -13,3 +13,5 @@ Their memberships of those two kinds are accepted.
 **Cost.** One more query on version 15. Between later versions, a tenant's owner that administers the group only on the target still blocks the move.
 
 **Test.** The tests marked membership-2 in tests/postgres/access/test_administrators.py.
+
+**Outcome.** Since the [stateless check](../../design/connect-boundary.md), a login that administers the group only on the target is refused, unless it has `CREATEROLE` on a source of version 15.

@@ -12,3 +12,5 @@ administrator, and counting it is [membership-2](membership-2-administrator-owns
 **Cost.** An administrator that is the only member of a shared group on the target must be one on the source too.
 
 **Test.** The two `test_another_customers_*` tests in tests/postgres/access/test_administrators.py. The second is expected to fail.
+
+**Outcome.** The [stateless check](../../design/connect-boundary.md) counts `ADMIN OPTION` as access, so the remainder is fixed.

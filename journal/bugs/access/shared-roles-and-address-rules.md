@@ -28,3 +28,5 @@ the second needs a login. PostgreSQL cannot decide either: its protocol carries 
 
 **Test.** tests/postgres/access/test_open_bugs.py has one that is expected to fail for each. `test_common_member_does_not_merge_the_groups_of_two_customers`
 in tests/postgres/access/test_roles.py shows the fix.
+
+**Outcome.** The argument about docs 8 overlooked `CONNECT`. The [stateless check](../../design/connect-boundary.md) refuses such a move, and `tenant roles --all --restrict` lets the fleet move without the leak.

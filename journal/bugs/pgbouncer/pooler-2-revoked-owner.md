@@ -19,3 +19,5 @@ An operator also drops the roles of a database that was deleted or copied elsewh
 
 **Test.** `test_revoked_login_of_another_database_blocks_a_move` in tests/postgres/access/test_revocations.py, and the test after it.
 Two expected failures there show a drop and a third server.
+
+**Outcome.** The [stateless check](../../design/connect-boundary.md) replaced the list of suspended logins, and the remainder is fixed.

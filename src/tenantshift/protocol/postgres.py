@@ -1,6 +1,5 @@
 """What PostgreSQL agents share with routers, PgBouncer sidecars and orchestrators."""
 
-import shlex
 import zlib
 from collections.abc import Iterable
 from enum import StrEnum
@@ -9,6 +8,7 @@ from urllib.parse import quote
 
 from msgspec import Struct
 
+from tenantshift.protocol.access import Boundary, RoleConflict, RoleNode, describe_password_fix
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.types import CopyId, Footprint, Redirect
 
@@ -212,11 +212,6 @@ class RoleKind(StrEnum):
         return self in (RoleKind.TENANT, RoleKind.PUBLIC, RoleKind.REFERENCED)
 
 
-class RoleConflict(NamedTuple):
-    problem: str
-    fix: str
-
-
 class MembershipGrant(NamedTuple):
     """A row of `pg_auth_members`. From PostgreSQL 16, a membership has one for each grantor."""
 
@@ -329,8 +324,7 @@ class DatabaseRole(Struct, frozen=True):
             )
         return RoleConflict(
             f'role "{self.name}" has another password hash, and {cause}',
-            f"run `tenantshift role sync {shlex.quote(self.name)} --from SERVER`, "
-            "which changes the password for all of the role's clients",
+            describe_password_fix(self.name),
         )
 
 
@@ -341,6 +335,9 @@ class ServerFacts(Struct, frozen=True):
     roles: list[DatabaseRole]  # without those that an agent has disabled
     required_roles: dict[str, DatabaseRole]  # what moves from this server carry, by name
     role_databases: dict[str, str]  # a database that uses the role, by role
+    role_graph: dict[str, RoleNode]  # without the memberships that a move would replace
+    boundaries: dict[str, Boundary]  # by database
+    stored_password_roles: set[str]  # Their hashes match the passwords that the agent stores.
     features: list[str]  # such as "extension citext 1.6"
     session_defaults: dict[str, str]  # server-wide settings that change what queries return
 
@@ -362,6 +359,7 @@ class UpdateTenantRoles(ServerRequest[dict[str, str]], frozen=True):
 
     copy: CopyId
     logins: dict[str, bool]  # by role: list it, or exclude it
+    restricts_connect: bool = False
 
 
 class SetRoleVerifier(ServerRequest[None], frozen=True):

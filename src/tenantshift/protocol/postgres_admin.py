@@ -79,10 +79,11 @@ class DifferencesView(View, frozen=True, kw_only=True):
 
 
 class TenantRolesUpdate(Input, frozen=True, kw_only=True):
-    """Login roles that use a tenant only through PUBLIC or server-wide rights."""
+    """`add` lists logins, `exclude` accepts a role's access, and `restrict` limits CONNECT."""
 
     add: Patterns = field(default_factory=list)
     exclude: Patterns = field(default_factory=list)
+    restrict: bool = False
 
 
 class TenantRoleView(View, frozen=True, kw_only=True):

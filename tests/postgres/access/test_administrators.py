@@ -41,7 +41,7 @@ def test_return_keeps_a_grantor_that_the_other_server_lacks(tenant, server):
 @pytest.mark.parametrize("is_used", [False, True])
 @pytest.mark.parametrize("source", [SOURCE, VERSION_15])
 def test_creator_of_the_targets_group_may_own_a_database(cluster, source, is_used):
-    """membership-2. It may own a tenant too if it could grant itself any group on the source."""
+    """membership-2. From version 16, it must administer the source's group too."""
     tenant = AdoptedTenant(cluster, source)
     group, manager = f"{tenant.name}_readers", f"{tenant.name}_manager"
     tenant.execute(source, f"CREATE ROLE {manager} LOGIN CREATEROLE; CREATE ROLE {group}")
@@ -55,6 +55,9 @@ def test_creator_of_the_targets_group_may_own_a_database(cluster, source, is_use
     grant_table(tenant, group, source)
     if is_used:
         grant_table(other, group, TARGET)
+    if source != VERSION_15:
+        tenant.assert_refusal_is_announced(f'login "{manager}" would gain')
+        tenant.execute(source, f"GRANT {group} TO {manager} WITH ADMIN true, INHERIT false")
 
     tenant.move()
     assert tenant.execute(TARGET, f"SELECT pg_has_role('{manager}', '{group}', 'USAGE')") == [
@@ -80,14 +83,13 @@ def test_another_customers_member_with_createrole_gains_no_access(cluster, sourc
     for customer, server in ((tenant, source), (other, TARGET)):
         customer.execute(server, f"CREATE ROLE {group}")
         customer.execute(server, f"CREATE ROLE {other.name}_migrator LOGIN CREATEROLE")
+        customer.execute(server, f"ALTER ROLE {other.name}_migrator PASSWORD '{server}'")
         grant_table(customer, group, server)
     other.execute(TARGET, f"GRANT {group} TO {{0}}_migrator")
 
-    tenant.assert_move_is_refused("rename the group")
+    tenant.assert_refusal_is_announced(f'login "{other.name}_migrator" would')
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(reason="membership-3: only ADMIN OPTION", raises=AssertionError, strict=True)
 def test_another_customers_group_creator_blocks_the_move(cluster, tenant):
     other, group = AdoptedTenant(cluster, TARGET), f"{tenant.name}_readers"
     other.execute(
@@ -99,7 +101,7 @@ def test_another_customers_group_creator_blocks_the_move(cluster, tenant):
     tenant.execute(SOURCE, f"CREATE ROLE {group}")
     grant_table(tenant, group)
 
-    tenant.assert_move_is_refused("rename the group")
+    tenant.assert_refusal_is_announced(f'login "{other.name}_migrator" would gain')
 
 
 def test_membership_option_that_version_15_lacks_is_refused_by_name(tenant):
@@ -127,7 +129,7 @@ def test_existing_login_keeps_its_grantor_in_a_new_member_of_a_shared_group(tena
 
 
 @pytest.mark.parametrize("is_carried", [False, True])
-def test_advised_revocation_succeeds_despite_dependent_grants(tenant, is_carried):
+def test_return_revokes_a_membership_that_has_dependent_grants(tenant, is_carried):
     """membership-4."""
     tenant.execute(
         SOURCE,
@@ -140,10 +142,9 @@ def test_advised_revocation_succeeds_despite_dependent_grants(tenant, is_carried
     tenant.move()
     tenant.execute(TARGET, "REVOKE {0}_readers FROM {0}_deputy CASCADE")
 
-    tenant.assert_move_is_refused("REVOKE", SOURCE)
-    error = tenant.get_move_error()
-    tenant.execute(SOURCE, error[error.index("REVOKE") :])
     tenant.move(SOURCE)
+    assert not tenant.is_member(SOURCE, "{0}_deputy", "{0}_readers")
+    assert tenant.is_member(SOURCE, "{0}_user", "{0}_readers")
 
 
 @pytest.mark.extended

@@ -1,6 +1,5 @@
 """A new tenant's roles get their current passwords on a server that they have left."""
 
-import uuid
 from contextlib import suppress
 
 import psycopg
@@ -13,7 +12,7 @@ from tests.postgres.access.tenants import (
     TARGET,
     AdoptedTenant,
     can_log_in,
-    store_password,
+    store_password_on_agents,
     wait_for_disabled_owner,
 )
 from tests.postgres.support.connections import connect_to_tenant, create_postgres_cluster
@@ -37,16 +36,6 @@ def assert_pooled_logins(cluster, role, password):
     for name in (role, f"{role}_new"):
         with connect_to_tenant(cluster, name, user=role, password=password) as connection:
             connection.execute("SELECT")
-
-
-def store_password_on_agents(cluster, role, password):
-    """Agents reload the credentials periodically. A later role's creation shows that they have."""
-    marker = f"m{uuid.uuid4().hex[:12]}"
-    store_password(cluster, role, password)
-    for server in (SOURCE, TARGET):
-        store_password(cluster, name := f"{marker}-{server}", password)
-        argv = ["tenant", "create", name, f"--server={server}", f"--owner={name}"]
-        wait_until(lambda argv=argv: not cluster.run_command(*argv).returncode, f"{name} exists")
 
 
 def move_away(tenant):

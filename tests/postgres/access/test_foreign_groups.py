@@ -21,10 +21,6 @@ def create_staff(tenant, other, group):
         tenant.execute(SOURCE, f"CREATE ROLE {role} {LOGIN} IN ROLE {{0}}_readers, {group}")
 
 
-def is_member(tenant, role, group):
-    return tenant.execute(SOURCE, f"SELECT pg_has_role('{role}', '{group}', 'MEMBER')") == [(True,)]
-
-
 @pytest.mark.parametrize(
     ("suffix", "revocation"),
     [
@@ -43,8 +39,8 @@ def test_return_restores_no_access_to_another_tenant(cluster, tenant, suffix, re
     tenant.execute(SOURCE, revocation.format(tenant.name, group))
 
     tenant.move(SOURCE)
-    assert is_member(tenant, "{0}_first", group)
-    assert not is_member(tenant, "{0}_second", group)
+    assert tenant.is_member(SOURCE, "{0}_first", group)
+    assert not tenant.is_member(SOURCE, "{0}_second", group)
     tenant.assert_can_read("{0}_second")
 
 
@@ -58,7 +54,7 @@ def test_return_is_refused_if_code_could_test_the_revoked_membership(cluster, te
     tenant.execute(SOURCE, "DROP ROLE {0}_second")
 
     tenant.assert_move_is_refused("revoke it on the source", SOURCE)
-    assert not is_member(tenant, "{0}_second", group)
+    assert not tenant.is_member(SOURCE, "{0}_second", group)
     tenant.execute(TARGET, f"REVOKE {group} FROM {{0}}_second")
     tenant.move(SOURCE)
 

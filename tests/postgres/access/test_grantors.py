@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.postgres.access.tenants import LOGIN, SOURCE, TARGET, AdoptedTenant
+from tests.postgres.access.tenants import LOGIN, SOURCE, TARGET, AdoptedTenant, can_read
 from tests.postgres.support.connections import connect_to_server, create_postgres_cluster
 
 GRANTS_QUERY = """
@@ -27,16 +27,14 @@ def assert_owner_revokes_membership(tenant, server):
 
 
 def test_owner_revokes_its_grant_after_a_move(tenant):
-    """application-1. The statement that the later refusal names has an effect too."""
+    """application-1. The return removes the grant that the first server has kept."""
     create_group(tenant)
     tenant.execute(SOURCE, OWNERS_GRANT)
     tenant.move()
     assert_owner_revokes_membership(tenant, TARGET)
 
-    revocation = "REVOKE {0}_readers FROM {0}_user GRANTED BY {0}"
-    tenant.assert_move_is_refused(revocation, SOURCE)
-    tenant.execute(SOURCE, revocation)
     tenant.move(SOURCE)
+    assert not tenant.is_member(SOURCE, "{0}_user", "{0}_readers")
 
 
 def test_each_grant_of_a_membership_keeps_its_grantor_and_options(tenant):
@@ -73,7 +71,7 @@ def test_grantor_survives_a_move_within_version_15_and_an_upgrade(create_cluster
 
 
 @pytest.mark.parametrize("revocation", ["REVOKE {0}_readers FROM {0}_user", "DROP ROLE {0}_user"])
-def test_revoked_member_with_createrole_blocks_the_return(tenant, revocation):
+def test_revoked_member_with_createrole_regains_no_access(tenant, revocation):
     """application-2."""
     create_group(tenant)
     tenant.execute(SOURCE, "ALTER ROLE {0}_user CREATEROLE; GRANT {0}_readers TO {0}_user")
@@ -82,21 +80,19 @@ def test_revoked_member_with_createrole_blocks_the_return(tenant, revocation):
         tenant.move(server)
     tenant.execute(TARGET, revocation)
 
-    tenant.assert_move_is_refused("REVOKE {0}_readers FROM {0}_user", SOURCE)
-    tenant.execute(SOURCE, "REVOKE {0}_readers FROM {0}_user")
     tenant.move(SOURCE)
+    assert not can_read(tenant.cluster, SOURCE, tenant.name, f"{tenant.name}_user")
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(reason="application-2: it has ADMIN OPTION", raises=AssertionError, strict=True)
-def test_revoked_administrator_with_createrole_blocks_the_return(tenant):
+def test_revoked_administrator_with_createrole_regains_no_access(tenant):
     create_group(tenant)
     for server in (SOURCE, TARGET):
-        tenant.execute(server, "CREATE ROLE {0}_manager CREATEROLE")
+        tenant.execute(server, f"CREATE ROLE {{0}}_manager CREATEROLE {LOGIN}")
     tenant.execute(SOURCE, "GRANT {0}_readers TO {0}_manager WITH ADMIN OPTION")
     tenant.move()
     tenant.execute(TARGET, "REVOKE {0}_readers FROM {0}_manager")
-    tenant.assert_move_is_refused("REVOKE {0}_readers FROM {0}_manager", SOURCE)
+    tenant.move(SOURCE)
+    assert not tenant.is_member(SOURCE, "{0}_manager", "{0}_readers")
 
 
 def test_owner_with_createrole_keeps_its_membership_options(tenant):
@@ -114,8 +110,6 @@ def test_owner_with_createrole_keeps_its_membership_options(tenant):
         assert tenant.execute(target, GRANTS_QUERY) == expected
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(reason="application-2: like a DROP ROLE", raises=AssertionError, strict=True)
 def test_tenant_returns_from_a_server_that_never_had_its_member_with_createrole(tenant):
     create_group(tenant)
     tenant.execute(SOURCE, "ALTER ROLE {0}_user CREATEROLE; GRANT {0}_readers TO {0}_user")

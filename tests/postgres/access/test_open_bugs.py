@@ -47,26 +47,6 @@ def test_roles_of_one_name_keep_their_own_passwords(cluster, tenant):
 
 
 @pytest.mark.xfail(
-    reason="docs 8: a shared group's other members gain access", raises=AssertionError, strict=True
-)
-def test_member_that_only_the_target_knows_gains_no_access(cluster, tenant):
-    other, group = AdoptedTenant(cluster, TARGET), f"{tenant.name}_writers"
-    for customer, server in ((tenant, SOURCE), (other, TARGET)):
-        tenant.execute(server, f"CREATE ROLE {group}; CREATE ROLE {{0}}_common IN ROLE {group}")
-        with connect_to_server(cluster, server, customer.name) as connection:
-            connection.execute(f"GRANT INSERT ON note TO {group}")
-    other.execute(TARGET, f"GRANT {group} TO {{0}}")
-    AdoptedTenant(cluster, TARGET).execute(TARGET, f"GRANT CREATE ON DATABASE {{0}} TO {group}")
-
-    cluster.run_command("move", tenant.name, f"--to={TARGET}")
-
-    if cluster.get_tenants()[tenant.name]["server"] == TARGET:
-        with connect_to_server(cluster, TARGET, tenant.name) as connection:
-            query = "SELECT has_table_privilege(%s, 'note', 'INSERT')"
-            assert not fetch_value(connection, query, other.owner)
-
-
-@pytest.mark.xfail(
     reason="docs 10: servers see only PgBouncer's address", raises=AssertionError, strict=True
 )
 def test_address_rule_applies_to_a_client_of_pgbouncer(cluster, tenant):

@@ -5,9 +5,7 @@ import json
 
 import pytest
 
-from tenantshift.postgres.access.password_changes import PASSWORD_DIGEST
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.password_hashes import derive_verifier
 from tenantshift.protocol.poolers import GetRoleVersion
 from tenantshift.protocol.postgres import GetRoleVerifier, SetRoleVerifier
 from tenantshift.runtime.credentials import read_credentials
@@ -19,13 +17,12 @@ from tests.postgres.access.tenants import (
     TARGET,
     AdoptedTenant,
     can_log_in,
+    can_read,
     store_password,
     wait_for_disabled_owner,
 )
 from tests.postgres.support.connections import connect_to_server, create_postgres_cluster
 from tests.postgres.support.poolers import wait_for_problem
-
-PUBLIC_LOGIN_QUERY = "SELECT 1 FROM tenantshift.public_logins WHERE role_name = '{0}_analyst'"
 
 
 def create_tenant(cluster, name, owner):
@@ -34,7 +31,7 @@ def create_tenant(cluster, name, owner):
 
 @pytest.mark.parametrize("revocation", ["REVOKE {0}_readers FROM {1}", "DROP ROLE {1}"])
 @pytest.mark.parametrize("is_shared", [False, True], ids=["private", "shared"])
-def test_revoked_member_with_its_own_tenant_blocks_the_return(
+def test_revoked_member_with_its_own_tenant_regains_no_access(
     cluster, tenant, is_shared, revocation
 ):
     partner, group = AdoptedTenant(cluster), f"{tenant.name}_readers"
@@ -46,201 +43,11 @@ def test_revoked_member_with_its_own_tenant_blocks_the_return(
     tenant.move()
     tenant.execute(TARGET, revocation.format(tenant.name, partner.name))
 
-    tenant.assert_move_is_refused(f"REVOKE {group} FROM {partner.name}", SOURCE)
-    tenant.execute(SOURCE, f"REVOKE {group} FROM {partner.name}")
+    if is_shared:  # The partner's own database needs the membership.
+        tenant.assert_refusal_is_announced(f'login "{partner.name}" would gain', SOURCE)
+        tenant.execute(SOURCE, f"REVOKE {group} FROM {partner.name}")
     tenant.move(SOURCE)
-
-
-@pytest.mark.parametrize(
-    ("is_listed", "revocation"),
-    [
-        (True, "ALTER ROLE {0}_analyst NOLOGIN PASSWORD NULL"),
-        (True, "DROP ROLE {0}_analyst"),
-        (False, "ALTER ROLE {0}_analyst NOLOGIN"),
-        (False, "ALTER ROLE {0}_analyst PASSWORD 'second'"),
-    ],
-)
-def test_revoked_login_with_access_through_public_blocks_the_return(
-    cluster, tenant, is_listed, revocation
-):
-    role = f"{tenant.name}_analyst"
-    tenant.execute(SOURCE, f"CREATE ROLE {role} {LOGIN}")
-    try:
-        if is_listed:
-            cluster.run_json("tenant", "roles", tenant.name, f"--add={role}")
-        tenant.move()
-        tenant.execute(TARGET, revocation)
-
-        plan = cluster.run_json("move", tenant.name, f"--to={SOURCE}", "--dry-run")
-        assert role in str(plan["blocked_reason"])
-        tenant.assert_move_is_refused(role, SOURCE)
-        cluster.run_json("tenant", "roles", tenant.name, f"--exclude={role}")
-        tenant.move(SOURCE)
-    finally:
-        for server in (SOURCE, TARGET):
-            tenant.execute(server, f"DROP ROLE IF EXISTS {role}")
-
-
-@pytest.mark.parametrize("revocation", ["DROP ROLE {0}_analyst", "ALTER ROLE {0}_analyst NOLOGIN"])
-def test_login_that_is_revoked_after_a_rotation_blocks_the_return(tenant, revocation):
-    tenant.execute(SOURCE, f"CREATE ROLE {{0}}_analyst {LOGIN}")
-    try:
-        tenant.move()
-        for server in (SOURCE, TARGET):
-            tenant.execute(server, "ALTER ROLE {0}_analyst PASSWORD 'second'")
-        tenant.execute(TARGET, revocation)
-
-        tenant.assert_move_is_refused('ALTER ROLE "{0}_analyst" NOLOGIN', SOURCE)
-        tenant.execute(SOURCE, "ALTER ROLE {0}_analyst NOLOGIN")
-        tenant.move(SOURCE)
-
-        tenant.execute(TARGET, "DROP ROLE IF EXISTS {0}_analyst")
-        tenant.execute(SOURCE, "ALTER ROLE {0}_analyst LOGIN")
-        for server in (TARGET, SOURCE):
-            tenant.move(server)
-    finally:
-        for server in (SOURCE, TARGET):
-            tenant.execute(server, "DROP ROLE IF EXISTS {0}_analyst")
-
-
-@pytest.mark.parametrize(
-    "method",
-    [
-        "sync from target",
-        "sync from source",
-        pytest.param(
-            "alter", marks=pytest.mark.xfail(reason="leads-1", raises=AssertionError, strict=True)
-        ),
-    ],
-)
-def test_intermediate_password_blocks_the_return(cluster, tenant, method):
-    role, server = f"{tenant.name}_analyst", TARGET if method == "sync from target" else SOURCE
-    tenant.execute(SOURCE, f"CREATE ROLE {role} {LOGIN}")
-    try:
-        tenant.move()
-        tenant.execute(server, f"ALTER ROLE {role} PASSWORD 'second'")
-        if method == "alter":
-            with connect_to_server(cluster, TARGET) as connection, connection.transaction():
-                connection.execute("LOCK tenantshift.password_changes")  # One sample sees both.
-                for password in ("second", "third"):
-                    tenant.execute(TARGET, f"ALTER ROLE {role} PASSWORD '{password}'")
-        else:
-            cluster.run_json("role", "sync", role, f"--from={server}")
-            tenant.execute(TARGET, f"ALTER ROLE {role} PASSWORD 'third'")
-
-        tenant.assert_move_is_refused(f"role sync {role}", SOURCE)
-        cluster.run_json("role", "sync", role, f"--from={TARGET}")
-        tenant.move(SOURCE)
-        assert can_log_in(tenant, SOURCE, role, "third")
-    finally:
-        for server in (SOURCE, TARGET):
-            tenant.execute(server, f"DROP ROLE IF EXISTS {role}")
-
-
-@pytest.mark.parametrize(
-    ("has_connected", "revocation"),
-    [
-        (False, "DROP ROLE {0}_analyst"),
-        (False, "ALTER ROLE {0}_analyst NOLOGIN"),
-        (True, "DROP ROLE {0}_analyst"),
-    ],
-)
-def test_revoked_login_blocks_the_first_move(cluster, tenant, has_connected, revocation):
-    role = f"{tenant.name}_analyst"
-    tenant.execute(SOURCE, f"CREATE ROLE {role} {LOGIN}")
-    try:
-        if has_connected:
-            tenant.execute(TARGET, f"CREATE ROLE {role} {LOGIN}")
-            with connect_to_server(cluster, SOURCE, tenant.name, role, password="first"):
-                cluster.run_json("tenant", "roles", tenant.name)  # This samples the sessions.
-        else:
-            AdoptedTenant(cluster).move()
-        tenant.execute(SOURCE, revocation)
-
-        plan = cluster.run_json("move", tenant.name, f"--to={TARGET}", "--dry-run")
-        assert role in str(plan["blocked_reason"])
-        wait_until(lambda: not tenant.execute(SOURCE, PUBLIC_LOGIN_QUERY), "the agent notices")
-        tenant.assert_move_is_refused(f'ALTER ROLE "{role}" NOLOGIN')
-        AdoptedTenant(cluster).move()  # The role never had access to a later tenant.
-        cluster.run_json("tenant", "roles", tenant.name, f"--exclude={role}")
-        tenant.move()
-    finally:
-        for server in (SOURCE, TARGET):
-            tenant.execute(server, f"DROP ROLE IF EXISTS {role}")
-
-
-@pytest.mark.parametrize("is_suspended", [False, True])
-def test_login_that_becomes_another_tenants_owner_blocks_no_move(cluster, tenant, is_suspended):
-    def wait_for_removal():
-        wait_until(lambda: not tenant.execute(SOURCE, PUBLIC_LOGIN_QUERY), "the agent notices")
-
-    role = f"{tenant.name}_analyst"
-    tenant.execute(SOURCE, f"CREATE ROLE {role} {LOGIN}")
-    AdoptedTenant(cluster).move()
-    if is_suspended:
-        tenant.execute(SOURCE, f"ALTER ROLE {role} NOLOGIN")
-        wait_for_removal()
-        tenant.execute(SOURCE, f"ALTER ROLE {role} LOGIN")
-    other = AdoptedTenant(cluster, owner=role)
-    wait_for_removal()
-    other.move()
-    wait_until(lambda: "_analyst" not in tenant.list_login_roles(SOURCE), "the role is disabled")
-
-    tenant.move()
-
-
-def test_revocation_of_a_login_that_no_move_has_carried_blocks_a_move(create_cluster):
-    cluster = create_postgres_cluster(create_cluster, app_server_count=0, orchestrator_count=1)
-    tenant = AdoptedTenant(cluster)
-    verifier = derive_verifier(f"{tenant.name}_analyst", "first", "key")
-    for server in (SOURCE, TARGET):
-        tenant.execute(server, f"CREATE ROLE {{0}}_analyst LOGIN PASSWORD '{verifier}'")
-    for index in range(2):  # An agent lists the roles at its start, and then once a minute.
-        cluster.get_process(f"{SOURCE}-{index}").kill()
-    cluster.start()
-    wait_until(lambda: tenant.execute(SOURCE, PUBLIC_LOGIN_QUERY), "the agent records the role")
-
-    tenant.execute(SOURCE, "ALTER ROLE {0}_analyst PASSWORD 'second'")
-    tenant.assert_move_is_refused("role sync {0}_analyst")
-    tenant.execute(SOURCE, "DROP ROLE {0}_analyst")
-    tenant.assert_move_is_refused('ALTER ROLE "{0}_analyst" NOLOGIN')
-
-
-def rotate_password(tenant, server, password):
-    """Returns once the agent has recorded the new hash."""
-    tenant.execute(server, f"ALTER ROLE {{0}}_analyst PASSWORD '{password}'")
-    query = (
-        "SELECT 1 FROM tenantshift.password_changes JOIN pg_authid ON oid = role_oid "
-        f"WHERE rolname = '{{0}}_analyst' AND digest = {PASSWORD_DIGEST}"
-    )
-    wait_until(lambda: tenant.execute(server, query), f"{server} records the password")
-
-
-@pytest.mark.parametrize("has_common_rotation", [False, True])
-@pytest.mark.parametrize("is_first_move", [False, True])
-def test_rotation_that_the_target_missed_blocks_a_move(
-    cluster, tenant, is_first_move, has_common_rotation
-):
-    role = f"{tenant.name}_analyst"
-    tenant.execute(SOURCE, f"CREATE ROLE {role} {LOGIN}")
-    try:
-        tenant.move()
-        moving = AdoptedTenant(cluster, TARGET) if is_first_move else tenant
-        if has_common_rotation:
-            for server in (SOURCE, TARGET):
-                rotate_password(tenant, server, "second")
-            AdoptedTenant(cluster, TARGET).move(SOURCE)
-        tenant.execute(TARGET, f"ALTER ROLE {role} PASSWORD 'third'")
-
-        plan = cluster.run_json("move", moving.name, f"--to={SOURCE}", "--dry-run")
-        assert role in str(plan["blocked_reason"])
-        moving.assert_move_is_refused(f"role sync {role}", SOURCE)
-        cluster.run_json("role", "sync", role, f"--from={TARGET}")
-        moving.move(SOURCE)
-        assert can_log_in(moving, SOURCE, role, "third")
-    finally:
-        for server in (SOURCE, TARGET):
-            tenant.execute(server, f"DROP ROLE IF EXISTS {role}")
+    assert not can_read(cluster, SOURCE, tenant.name, partner.name)
 
 
 @pytest.mark.parametrize("revocation", ["REVOKE {0} FROM {0}_member", "DROP ROLE {0}_member"])
@@ -252,20 +59,10 @@ def test_last_revoked_member_of_a_shared_owner_blocks_the_first_move(cluster, te
     other.move()
     tenant.execute(SOURCE, revocation)
 
-    tenant.assert_move_is_refused("REVOKE {0} FROM {0}_member")
+    tenant.assert_refusal_is_announced('login "{0}_member" would gain')
     for server in (SOURCE, TARGET):
         tenant.execute(server, "DROP ROLE IF EXISTS {0}_member")
     tenant.move()
-
-
-def test_role_with_its_own_password_on_each_server_blocks_no_move(tenant):
-    for server in (SOURCE, TARGET):
-        tenant.execute(server, f"CREATE ROLE {{0}}_monitor LOGIN PASSWORD '{server}'")
-    for server in (TARGET, SOURCE, TARGET):
-        tenant.move(server)
-    for server in (SOURCE, TARGET):
-        assert can_log_in(tenant, server, "{0}_monitor", server, "postgres")
-        tenant.execute(server, "DROP ROLE {0}_monitor")
 
 
 def test_suspended_role_keeps_its_new_password_and_its_suspension(cluster, tenant):
@@ -399,94 +196,3 @@ async def test_late_synchronization_keeps_a_newer_password(cluster, tenant):
             request = SetRoleVerifier(tenant.owner, verifier, version, **recipient)
             await network.call(address, request, 60)
     assert can_log_in(tenant, SOURCE, "{0}", "second")
-
-
-@pytest.mark.extended
-@pytest.mark.xfail(reason="access-16: no agent has listed the role", raises=AssertionError)
-def test_login_that_is_dropped_soon_after_its_creation_gains_no_access(cluster, tenant):
-    tenant.execute(TARGET, f"CREATE ROLE {{0}}_analyst {LOGIN}")
-    try:
-        tenant.execute(SOURCE, f"CREATE ROLE {{0}}_analyst {LOGIN}", "DROP ROLE {0}_analyst")
-        if cluster.run_command("move", tenant.name, f"--to={TARGET}").returncode == 0:
-            assert not can_log_in(tenant, TARGET, "{0}_analyst")
-    finally:
-        tenant.execute(TARGET, "DROP ROLE {0}_analyst")
-
-
-@pytest.mark.parametrize(
-    ("use", "revocation"),
-    [
-        ("owner", "NOLOGIN"),
-        ("owner", "VALID UNTIL '2000-01-01'"),
-        ("grantee", "NOLOGIN"),
-        ("tenant owner", "NOLOGIN"),
-    ],
-)
-def test_revoked_login_of_another_database_blocks_a_move(cluster, tenant, use, revocation):
-    """pooler-2."""
-    role = f"{tenant.name}_other"
-    for server in (SOURCE, TARGET):
-        tenant.execute(server, f"CREATE ROLE {role} {LOGIN}")
-    try:
-        if use == "tenant owner":
-            AdoptedTenant(cluster, owner=role)
-        elif use == "owner":
-            tenant.execute(SOURCE, f"CREATE DATABASE {role} OWNER {role}")
-        else:
-            tenant.execute(
-                SOURCE, f"CREATE DATABASE {role}", f"GRANT ALL ON DATABASE {role} TO {role}"
-            )
-        tenant.execute(SOURCE, f"ALTER ROLE {role} {revocation}")
-
-        plan = cluster.run_json("move", tenant.name, f"--to={TARGET}", "--dry-run")
-        assert role in str(plan["blocked_reason"])
-        tenant.assert_move_is_refused(f'ALTER ROLE "{role}" NOLOGIN')
-        cluster.run_json("tenant", "roles", tenant.name, f"--exclude={role}")
-        tenant.move()
-    finally:
-        tenant.execute(SOURCE, f"DROP DATABASE IF EXISTS {role}")
-        tenant.execute(TARGET, f"DROP ROLE {role}")
-
-
-def test_suspension_of_another_tenant_blocks_no_move(cluster, tenant):
-    """The suspension ends on another server, so the source keeps a role without LOGIN."""
-    suspended, later = AdoptedTenant(cluster), AdoptedTenant(cluster)
-    suspended.execute(SOURCE, "ALTER ROLE {0} NOLOGIN")
-    tenant.move()
-    suspended.move()
-    suspended.execute(TARGET, "ALTER ROLE {0} LOGIN")
-    later.move()
-    suspended.execute(SOURCE, "ALTER ROLE {0} LOGIN")
-    tenant.move(SOURCE)  # The suspension has not entered this tenant's history.
-
-
-@pytest.mark.extended
-@pytest.mark.xfail(reason="pooler-2: a drop shows no revocation", raises=AssertionError)
-def test_dropped_login_of_another_database_gains_no_access(cluster, tenant):
-    tenant.execute(TARGET, f"CREATE ROLE {{0}}_other {LOGIN}")
-    try:
-        tenant.execute(
-            SOURCE,
-            f"CREATE ROLE {{0}}_other {LOGIN}; GRANT CREATE ON DATABASE postgres TO {{0}}_other",
-        )
-        AdoptedTenant(cluster).move()  # This lists the source's logins.
-        tenant.execute(SOURCE, "DROP OWNED BY {0}_other; DROP ROLE {0}_other")
-        if cluster.run_command("move", tenant.name, f"--to={TARGET}").returncode == 0:
-            assert not can_log_in(tenant, TARGET, "{0}_other")
-    finally:
-        tenant.execute(TARGET, "DROP ROLE {0}_other")
-
-
-@pytest.mark.extended
-@pytest.mark.xfail(reason="pooler-2: only the source is asked", raises=AssertionError, strict=True)
-def test_suspended_login_of_another_database_gains_no_access_through_a_third_server(create_cluster):
-    cluster = create_postgres_cluster(create_cluster, 3, app_server_count=0, orchestrator_count=1)
-    tenant = AdoptedTenant(cluster)
-    for server in (SOURCE, TARGET):
-        tenant.execute(server, f"CREATE ROLE {{0}}_other {LOGIN}")
-    tenant.execute(
-        SOURCE, "CREATE DATABASE {0}_other OWNER {0}_other", "ALTER ROLE {0}_other NOLOGIN"
-    )
-    tenant.move("db-2")
-    if cluster.run_command("move", tenant.name, f"--to={TARGET}").returncode == 0:
-        assert not can_log_in(tenant, TARGET, "{0}_other")

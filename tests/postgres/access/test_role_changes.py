@@ -5,10 +5,9 @@ import random
 import re
 from dataclasses import dataclass, field
 
-import psycopg
 import pytest
 
-from tenantshift.postgres.sql.server import APPLICATION_NAME
+from tests.postgres.access.tenants import can_read
 from tests.postgres.support.connections import connect_to_server, create_postgres_cluster
 
 SERVERS = ("db-0", "db-1", "db-2")
@@ -59,6 +58,8 @@ class Customers:
                     connection.execute("GRANT SELECT ON notice TO PUBLIC")
             cluster.run_json("tenant", "adopt", name, f"--server={SERVERS[0]}")
         cluster.run_json("tenant", "roles", f"{prefix}acme", f"--add={prefix}analyst")
+        for tenant in self.servers:
+            cluster.run_json("tenant", "roles", prefix + tenant, "--restrict")
 
     def execute(self, server, *statements):
         with connect_to_server(self.cluster, server) as connection:
@@ -106,15 +107,8 @@ class Customers:
         ]
 
     def _can_read(self, role, tenant, table, password):
-        """The application name keeps a move from carrying a role because of this session."""
         arguments = self.servers[tenant], self.prefix + tenant, self.prefix + role
-        parameters = {"password": password, "application_name": f"{APPLICATION_NAME}-probe"}
-        try:
-            with connect_to_server(self.cluster, *arguments, **parameters) as connection:
-                connection.execute(f"TABLE {table}")
-        except (psycopg.OperationalError, psycopg.errors.InsufficientPrivilege):
-            return False
-        return True
+        return can_read(self.cluster, *arguments, password, table)
 
 
 def set_new_password(cluster, state):

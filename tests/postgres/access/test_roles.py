@@ -164,7 +164,8 @@ def test_shared_role_keeps_its_login_and_password_for_the_other_tenant(cluster, 
 def test_groups_of_two_customers_with_one_name_are_not_merged(cluster, tenant):
     other, group = AdoptedTenant(cluster, TARGET), f"{tenant.name}_readers"
     for customer, server in ((tenant, SOURCE), (other, TARGET)):
-        customer.execute(server, f"CREATE ROLE {group}; CREATE ROLE {{0}}_bi IN ROLE {group}")
+        customer.execute(server, f"CREATE ROLE {group}; CREATE ROLE {{0}}_bi {LOGIN}")
+        customer.execute(server, f"GRANT {group} TO {{0}}_bi")
         with customer.connect() as connection:
             connection.execute(f"GRANT INSERT ON note TO {group}")
 
@@ -176,7 +177,7 @@ def test_groups_of_two_customers_with_one_name_are_not_merged(cluster, tenant):
 
     for server in (SOURCE, TARGET):
         tenant.execute(server, f"CREATE ROLE {{0}}_common IN ROLE {group}")
-    tenant.move()
+    tenant.assert_move_is_refused(group)
 
 
 @pytest.mark.parametrize("member_server", [SOURCE, TARGET])
@@ -192,9 +193,9 @@ def test_common_member_does_not_merge_the_groups_of_two_customers(cluster, tenan
     member.execute(member_server, f"CREATE ROLE {{0}}_team IN ROLE {group} ROLE {{0}}")
 
     plan = cluster.run_json("move", tenant.name, f"--to={TARGET}", "--dry-run")
-    assert f'role "{member.owner}"' in str(plan["blocked_reason"])
+    assert f'login "{member.owner}"' in str(plan["blocked_reason"])
     for customer, server in ((tenant, TARGET), (other, SOURCE), (tenant, TARGET)):
-        customer.assert_move_is_refused(f'role "{member.owner}"', server)
+        customer.assert_move_is_refused(f'login "{member.owner}"', server)
 
     cluster.run_json("tenant", "roles", tenant.name, f"--exclude={group}")
     tenant.move()
@@ -231,9 +232,8 @@ def test_role_does_not_join_a_group_that_has_privileges_only_on_the_target(clust
     tenant.execute(TARGET, f"CREATE ROLE {group}")
     with other.connect() as connection:
         connection.execute(f"GRANT INSERT ON note TO {group}")
-        tenant.assert_move_is_refused(group)
-        connection.execute(f"REVOKE INSERT ON note FROM {group}")
     tenant.move()
+    assert not tenant.is_member(TARGET, "{0}", group)
 
 
 def test_role_that_connects_to_another_database_is_not_disabled(cluster, tenant):
@@ -370,16 +370,14 @@ async def test_library_connections_do_not_outlive_their_type_oids(cluster):
                 cluster.run_json("move", name, f"--to={server}")
 
 
-def test_return_is_refused_while_a_revoked_group_remains(tenant):
+def test_revoked_group_does_not_return(tenant):
     """A policy can test the membership with `pg_has_role`, which records no dependency."""
     tenant.execute(SOURCE, "CREATE ROLE {0}_group ROLE {0}")
     tenant.move()
     wait_until(lambda: "" not in tenant.list_login_roles(SOURCE), "the source disabled the owner")
     tenant.execute(TARGET, "REVOKE {0}_group FROM {0}")
-    tenant.assert_move_is_refused("REVOKE {0}_group FROM {0}", SOURCE)
-
-    tenant.execute(SOURCE, "REVOKE {0}_group FROM {0}")
     tenant.move(SOURCE)
+    assert not tenant.is_member(SOURCE, "{0}", "{0}_group")
 
 
 def test_move_is_refused_if_a_role_would_gain_server_wide_rights(tenant):

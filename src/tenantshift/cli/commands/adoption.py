@@ -2,6 +2,7 @@
 
 import csv
 import io
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated
 
@@ -9,13 +10,27 @@ import msgspec
 import typer
 
 from tenantshift.cli.formatting import format_bytes, format_table
-from tenantshift.cli.parameters import DryRunOption, TenantArgument, YesOption, parse_server_name
+from tenantshift.cli.parameters import (
+    DryRunOption,
+    TenantArgument,
+    YesOption,
+    parse_server_name,
+    parse_tenant_name,
+)
 from tenantshift.cli.session import CommandSession
 from tenantshift.protocol import admin, postgres_admin
 from tenantshift.protocol.drivers import DRIVERS
-from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
+from tenantshift.protocol.errors import (
+    InvalidRequestError,
+    NotFoundError,
+    RefusedError,
+    TenantshiftError,
+    UnavailableError,
+)
 from tenantshift.protocol.types import DriverName
 from tenantshift.runtime.admin_client import AdminClient
+
+MAX_CONCURRENT_ROLE_UPDATES = 8
 
 
 class ExportedRoute(msgspec.Struct):
@@ -99,26 +114,72 @@ def release_tenant(session: CommandSession, name: TenantArgument, yes: YesOption
 
 def update_tenant_roles(
     session: CommandSession,
-    name: TenantArgument,
+    name: Annotated[str | None, typer.Argument(metavar="TENANT", parser=parse_tenant_name)] = None,
     add: Annotated[
         list[str] | None, typer.Option(metavar="ROLE", help="Carry this login role too.")
     ] = None,
     exclude: Annotated[
         list[str] | None,
-        typer.Option(metavar="ROLE", help="Ignore this role, unless the database names it."),
+        typer.Option(
+            metavar="ROLE",
+            help="Accept the access of this login, of this group's members, or of `public`, on "
+            "any server. The role is carried only if the database names it.",
+        ),
     ] = None,
+    restrict: Annotated[
+        bool,
+        typer.Option(
+            "--restrict",
+            help="If PUBLIC or a group can use the data, give CONNECT only to the listed logins.",
+        ),
+    ] = False,
+    all_tenants: Annotated[bool, typer.Option("--all", help="Every PostgreSQL tenant.")] = False,
 ) -> None:
     """List the roles that a move of a PostgreSQL tenant carries or requires.
 
     Add a role that has access only through PUBLIC, and whose sessions are too short to be seen.
     """
-    client, _ = session.fleet.find_tenant(name)
-    update = postgres_admin.TenantRolesUpdate(add=add or [], exclude=exclude or [])
-    views = client.call(
-        "POST", f"/v1/tenants/{name}/roles", list[postgres_admin.TenantRoleView], update
+    if (name is None) != all_tenants:
+        raise InvalidRequestError("name one tenant, or pass --all")
+    update = postgres_admin.TenantRolesUpdate(
+        add=add or [], exclude=exclude or [], restrict=restrict
     )
-    rows = ({"ROLE": view.name, "KIND": view.kind} for view in views)
+    if name:
+        views = _update_roles(session.fleet.find_tenant(name)[0], name, update)
+        rows = ({"ROLE": view.name, "KIND": view.kind} for view in views)
+        return session.print_result(views, lambda: format_table(rows, "No roles."))
+    return _update_all_roles(session, update)
+
+
+def _update_roles(
+    client: AdminClient, name: str, update: postgres_admin.TenantRolesUpdate
+) -> list[postgres_admin.TenantRoleView]:
+    path = f"/v1/tenants/{name}/roles"
+    return client.call("POST", path, list[postgres_admin.TenantRoleView], update)
+
+
+def _update_all_roles(session: CommandSession, update: postgres_admin.TenantRolesUpdate) -> None:
+    """One tenant's failure does not stop the others, and repeating the command is harmless."""
+
+    def list_tenants(client: AdminClient) -> list[tuple[AdminClient, str]]:
+        servers = client.get("/v1/servers", list[admin.ServerView])
+        names = {s.name for s in servers if DRIVERS[DriverName(s.driver)].has_named_databases}
+        pages = client.iterate_pages("/v1/tenants", admin.TenantPage, limit=admin.MAX_PAGE_SIZE)
+        return [(client, t.name) for page in pages for t in page.items if t.server in names]
+
+    tenants, views = session.fleet.merge_lists(list_tenants), {}
+    with ThreadPoolExecutor(MAX_CONCURRENT_ROLE_UPDATES) as executor:
+        calls = {n: executor.submit(_update_roles, client, n, update) for client, n in tenants}
+        for name, call in calls.items():
+            try:
+                views[name] = call.result()
+            except TenantshiftError as error:
+                session.print_warning(f"{name}: {error}")
+    rows = ({"TENANT": n, "ROLE": v.name, "KIND": v.kind} for n in views for v in views[n])
     session.print_result(views, lambda: format_table(rows, "No roles."))
+    session.fleet.require_all_regions()
+    if failure_count := len(calls) - len(views):
+        raise RefusedError(f"{failure_count:,} of {len(calls):,} tenants were not updated")
 
 
 def export_routes(

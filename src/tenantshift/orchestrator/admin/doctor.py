@@ -23,9 +23,11 @@ from tenantshift.orchestrator.core.command_sender import get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.postgres.password_rotation import copy_verifier
 from tenantshift.orchestrator.postgres.poolers import diagnose_poolers
+from tenantshift.protocol.access import RoleConflict, RoleGraph
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.postgres import (
+    OWNER_ROLE,
     DatabaseRole,
     Finding,
     GetServerFacts,
@@ -67,6 +69,7 @@ async def diagnose_region(core: OrchestratorCore, selected_server: str | None) -
         *await gather_all(_check_databases(core, s, facts) for s in sources)
     )
     findings += _compare_roles(facts)
+    findings += (item for source in sources for item in _compare_access(source, facts))
     findings += _compare_session_defaults(facts)
     if servers:
         findings += [("PgBouncer", finding) for finding in await diagnose_poolers(core)]
@@ -157,11 +160,34 @@ def _compare_roles(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Find
         existing = {role.name: role for role in target.roles}
         for name, (first_server, role) in sorted(required.items()):
             conflict = role.find_conflict(actual := existing.get(name))
+            is_stored = all(name in facts[s].stored_password_roles for s in (server, first_server))
             if actual and not conflict:
+                actual = replace(actual, verifier=role.verifier) if is_stored else actual
                 conflict = role.find_password_conflict(actual, target.role_databases.get(name))
             if conflict:
                 problem = f"unlike on {first_server}, {conflict.problem}"
                 yield server, Finding("error", problem, conflict.fix)
+
+
+def _compare_access(source: str, facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Finding]]:
+    """Name, for each database of `source`, the first server on which more logins could read it."""
+    graphs = {server: RoleGraph(item.role_graph) for server, item in sorted(facts.items())}
+    own, source_graph = facts[source], graphs.pop(source)
+    carried = {name for name, role in own.required_roles.items() if role.needs_equal_password}
+    equal_passwords = {  # `_compare_roles` reports the passwords of the roles that a move carries.
+        server: {OWNER_ROLE, *carried, *own.stored_password_roles & item.stored_password_roles}
+        for server, item in facts.items()
+    }
+    databases = defaultdict[tuple[str, RoleConflict], list[str]](list)
+    for database, boundary in sorted(own.boundaries.items()):
+        readers = source_graph.collect_readers(boundary)
+        for server, graph in graphs.items():
+            if conflict := graph.find_gain(boundary, readers, equal_passwords[server]):
+                databases[server, conflict].append(f'database "{database}"')
+                break
+    for (server, conflict), subjects in databases.items():
+        problem = f"{_join_subjects(subjects)} of {source} cannot move here, because"
+        yield server, Finding("error", f"{problem} {conflict.problem}", conflict.fix)
 
 
 def _compare_session_defaults(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Finding]]:

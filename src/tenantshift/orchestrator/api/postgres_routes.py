@@ -85,7 +85,7 @@ async def update_tenant_roles(
     tenant = await services.tenants.get_tenant(name)
     recipient = adoption.get_postgres_recipient(services.core, tenant.server)
     logins = dict.fromkeys(body.add, True) | dict.fromkeys(body.exclude, False)
-    request = UpdateTenantRoles(CopyId(name, tenant.epoch), logins, **recipient)
+    request = UpdateTenantRoles(CopyId(name, tenant.epoch), logins, body.restrict, **recipient)
     kinds = await send_change(services.core, request, name)
     return [postgres_admin.TenantRoleView(name=role, kind=kind) for role, kind in kinds.items()]
 

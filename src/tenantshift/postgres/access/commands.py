@@ -3,16 +3,27 @@
 import contextlib
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from tenantshift.handoff.ledger import LocalLedger
+from tenantshift.postgres.access.boundary import inspect_grantees, read_boundary, read_role_graph
 from tenantshift.postgres.access.indirect_roles import read_all_roles
 from tenantshift.postgres.access.logins import record_logins, store_logins
-from tenantshift.postgres.access.role_history import build_digest_statement, has_history
-from tenantshift.postgres.schema.roles import list_disabled_roles, read_database_roles, read_roles
+from tenantshift.postgres.access.restriction import restrict_connections
+from tenantshift.postgres.access.vacant_roles import select_vacant_names
+from tenantshift.postgres.schema.role_uses import list_inactive_databases
+from tenantshift.postgres.schema.roles import (
+    DatabaseRoles,
+    list_disabled_roles,
+    read_database_roles,
+    read_roles,
+)
 from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError
 from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.protocol import postgres
+from tenantshift.protocol.access import Boundary, RoleNode
 from tenantshift.protocol.errors import NotFoundError, RefusedError, StaleEpochError
 from tenantshift.protocol.poolers import GetRoleVersion
 from tenantshift.protocol.postgres import DatabaseRole, RoleKind
@@ -35,6 +46,34 @@ async def collect_required_roles(
             ):
                 required[role.name] = role
     return required
+
+
+async def collect_boundaries(server: PostgresServer, databases: list[str]) -> dict[str, Boundary]:
+    """Omit the databases that are closed, or have just been renamed."""
+    boundaries = {}
+    for database in databases:
+        with contextlib.suppress(SessionLostError):
+            grantees = await inspect_grantees(server, database)
+            if boundary := await read_boundary(server, database, grantees):
+                boundaries[database] = boundary
+    return boundaries
+
+
+async def read_occupied_graph(server: PostgresServer) -> dict[str, RoleNode]:
+    """Return all roles, without the memberships of vacant ones, which a move would replace."""
+    nodes = (await read_role_graph(server)).nodes
+    names = {
+        name for member, node in nodes.items() for g in node.memberships for name in (g, member)
+    }
+    retired = await list_inactive_databases(server)
+    vacant = await select_vacant_names(server, list(names), retired)
+    return {
+        name: replace(
+            node,
+            memberships={g: item for g, item in node.memberships.items() if not {g, name} & vacant},
+        )
+        for name, node in nodes.items()
+    }
 
 
 class RoleCommands:
@@ -88,18 +127,13 @@ class RoleCommands:
             IF NOT FOUND THEN RAISE 'role % has changed meanwhile: run the command again', {role};
             END IF; END"""
         async with self._server.borrow_session() as session:
-            await session.commit_durably(
-                f"DO {quote_literal(update)}", build_digest_statement(request.role)
-            )
+            await session.commit_durably(f"DO {quote_literal(update)}")
         self._notify_poolers()
 
-    async def _check_listed_role(self, database: str, name: str, is_carried: bool) -> None:
-        """A role that the tenant once had can be excluded, whatever has become of it."""
+    async def _check_listed_role(self, name: str) -> None:
         server = self._server
-        if not is_carried and await has_history(server, database, name):
-            return
         role = next(iter(await read_roles(server, [name])), None)
-        if role and not role.is_superuser and (role.can_log_in or not is_carried):
+        if role and role.can_log_in and not role.is_superuser:
             return
         if role and await list_disabled_roles(server, [name]):
             fix = f"ALTER ROLE {quote_identifier(name)} LOGIN"
@@ -113,11 +147,12 @@ class RoleCommands:
         server, state, copy = self._server, self._ledger.state, request.copy
         if state.get_role(copy) is not CopyRole.ACTIVE:
             raise StaleEpochError(f"the server has no active copy {copy}: run the command again")
-        if request.logins and copy.tenant in state.exports:
+        if (request.logins or request.restricts_connect) and copy.tenant in state.exports:
             raise RefusedError(f"tenant {copy.tenant} is moving: run the command again afterwards")
         database = self._names.get_name(copy)
-        for name, is_carried in request.logins.items():
-            await self._check_listed_role(database, name, is_carried)
+        added_names = [name for name, is_carried in request.logins.items() if is_carried]
+        for name in added_names:
+            await self._check_listed_role(name)
         await record_logins(server)
         if request.logins:
             await store_logins(server, database, request.logins)
@@ -125,9 +160,16 @@ class RoleCommands:
                 await session.commit_durably(
                     "SELECT pg_logical_emit_message(true, 'tenantshift', '')"
                 )
+        if request.restricts_connect:
+            await restrict_connections(
+                server, database, await self._read_roles(database), added_names
+            )
         try:
-            with contextlib.closing(await server.open_session(database)) as session:
-                required = await read_all_roles(server, session, database)
+            required = await self._read_roles(database)
         except SessionLostError:  # The database is frozen or closed.
             required = await read_database_roles(server, database)
         return {role.name: role.kind for role in required.roles}
+
+    async def _read_roles(self, database: str) -> DatabaseRoles:
+        with contextlib.closing(await self._server.open_session(database)) as session:
+            return await read_all_roles(self._server, session, database)

@@ -6,11 +6,11 @@ here is then superseded. After a deletion it is still current, and a restored te
 
 from collections.abc import Collection
 
-from tenantshift.postgres.access.password_changes import PASSWORD_DIGEST
 from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.state.migrations import DEPARTED_TENANTS_TABLE
 
+PASSWORD_DIGEST = "encode(sha256(textsend(coalesce(rolpassword, ''))), 'hex')"
 # Earlier releases, and earlier incarnations, recorded no reason for the roles that they disabled.
 _TABLES = f"""BEGIN IF to_regclass('tenantshift.superseded_passwords') IS NULL THEN
     CREATE TABLE tenantshift.superseded_passwords (role_oid oid PRIMARY KEY, digest text NOT NULL);

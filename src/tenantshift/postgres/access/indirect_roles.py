@@ -1,13 +1,16 @@
 """Finds the roles that a database can need although no catalog records that."""
 
 import re
-from typing import NamedTuple
 
+from msgspec import Struct
 from msgspec.structs import replace
 
-from tenantshift.postgres.access.private_groups import find_private_groups
-from tenantshift.postgres.access.role_history import read_history
-from tenantshift.postgres.access.suspended_logins import list_suspended_logins
+from tenantshift.concurrency.tasks import gather_pair
+from tenantshift.postgres.access.boundary import (
+    read_boundary,
+    read_role_graph,
+    read_unrecorded_grantees,
+)
 from tenantshift.postgres.schema.privileges import parse_setting
 from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.roles import (
@@ -18,13 +21,13 @@ from tenantshift.postgres.schema.roles import (
 )
 from tenantshift.postgres.schema.stored_code import (
     CODE_TEXTS_QUERY,
-    IGNORED_OBJECTS_QUERY,
     build_callers_query,
 )
-from tenantshift.postgres.sql.catalog_text import has_invalid_bytes
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
-from tenantshift.protocol.postgres import OWNER_ROLE, RoleKind
+from tenantshift.protocol.access import PUBLIC
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.postgres import RoleKind
 
 _OBJECT_KINDS = (
     *("any_column", "column", "database", "foreign_data_wrapper", "function", "language"),
@@ -41,23 +44,8 @@ SELECT tableoid, oid FROM pg_rewrite WHERE oid >= 16384 AND ev_action::text ~ {0
 UNION ALL SELECT tableoid, oid FROM pg_policy WHERE concat(polqual, polwithcheck) ~ {0}
 """.format("concat(':relid (', 'pg_roles'::regclass::oid, '|', 'pg_user'::regclass::oid, ') ')")
 
-# By default PUBLIC can read no row. An extension's reference tables are not the tenant's data.
-_HAS_PUBLIC_ACCESS_QUERY = f"""
-SELECT EXISTS (
-    SELECT FROM (
-        SELECT tableoid, oid, relacl FROM pg_class WHERE oid >= 16384
-        UNION ALL SELECT 'pg_class'::regclass, attrelid, attacl FROM pg_attribute
-            WHERE attrelid >= 16384 AND attacl IS NOT NULL
-        UNION ALL SELECT tableoid, oid, coalesce(proacl, acldefault('f', proowner)) FROM pg_proc
-            WHERE oid >= 16384 AND prosecdef AND prorettype <> 'trigger'::regtype
-        UNION ALL SELECT tableoid, oid, lomacl FROM pg_largeobject_metadata
-        UNION ALL SELECT tableoid, oid, defaclacl FROM pg_default_acl WHERE defaclobjtype = 'r'
-    ) objects(catalog, id, acl)
-    WHERE cardinality(acl) > 0 AND 0 IN (SELECT grantee FROM aclexplode(nullif(acl, '{{}}')))
-        AND (catalog, id) NOT IN ({IGNORED_OBJECTS_QUERY}))
-"""
 # An agent tracks only the roles of tenants. BETWEEN and ORDER BY force an index probe.
-_ATTACHED_ROLES = """
+_CANDIDATES_QUERY = f"""
 WITH RECURSIVE attached(oid) AS (
     SELECT role_oid FROM tenantshift.roles
     UNION SELECT r.oid FROM tenantshift.logins JOIN pg_authid r ON rolname = role_name
@@ -66,21 +54,19 @@ WITH RECURSIVE attached(oid) AS (
         SELECT FROM pg_shdepend
         WHERE refclassid = 'pg_authid'::regclass AND refobjid BETWEEN r.oid AND r.oid
             AND (dbid <> 0 OR classid = 'pg_database'::regclass) ORDER BY refobjid LIMIT 1) used
-    UNION SELECT member FROM pg_auth_members JOIN attached ON roleid = attached.oid)"""
-_UNATTACHED_LOGINS_QUERY = f"""{_ATTACHED_ROLES}
-SELECT rolname FROM pg_authid WHERE rolcanlogin AND oid NOT IN (TABLE attached)
-    AND NOT starts_with(rolname, '{INTERNAL_ROLE_PREFIX}') AND rolname <> '{OWNER_ROLE}'
-"""
-_CANDIDATES_QUERY = f"""{_ATTACHED_ROLES}
+    UNION SELECT member FROM pg_auth_members JOIN attached ON roleid = attached.oid)
 SELECT rolname, oid IN (TABLE attached), rolcanlogin AND has_database_privilege(oid, %s, 'CONNECT')
 FROM pg_authid WHERE rolname !~ '^(pg_|{INTERNAL_ROLE_PREFIX})'
 """
 _QUOTES = re.compile(rb"""(['"])\1+""")
 
 
-class IndirectAccess(NamedTuple):
-    roles: dict[str, RoleKind]
-    is_public: bool  # Every login role of the server can use some of the database's data.
+class IndirectAccess(Struct, frozen=True):
+    """What only a session in the database can read."""
+
+    roles: dict[str, RoleKind] = {}
+    unrecorded_grantees: frozenset[str] = frozenset()  # as from `read_unrecorded_grantees`
+    has_role_code: bool = False  # Its code or settings use roles.
 
 
 def _normalize_text(text: bytes) -> bytes:
@@ -100,18 +86,17 @@ async def _read_code(session: SqlSession) -> tuple[bytes, bytes]:
     return role_code, b"\n".join(text for _, _, text in rows)
 
 
-async def _find_roles(
-    server: PostgresServer,
-    session: SqlSession,
-    database: str,
-    known: DatabaseRoles,
-    has_public_access: bool,
-) -> dict[str, RoleKind]:
-    """Return the roles that code or a setting names, and those that can use PUBLIC's privileges.
+async def find_indirect_access(
+    server: PostgresServer, session: SqlSession, database: str, known: DatabaseRoles
+) -> IndirectAccess:
+    """Find the roles that code or a setting names, and those that can use PUBLIC's privileges.
 
-    A role that no database uses counts as named by any code that uses roles, because a row can
-    contain its name. Another database's role never brings its password hash.
+    `session` is connected to `database`. A role that no database uses counts as named by any code
+    that uses roles, because a row can contain its name. Another database's role never brings its
+    password hash.
     """
+    grantees = await read_unrecorded_grantees(session)
+    has_public_access = PUBLIC in grantees
     role_code, code = await _read_code(session)
     settings = (await read_properties(server, database)).collect_settings(known.roles)
     for name, values in map(parse_setting, settings):
@@ -120,7 +105,8 @@ async def _find_roles(
         elif code and "." in name:
             code += f"\n{values[0]}".encode()
     if not (role_code or has_public_access):
-        return {}
+        return IndirectAccess({}, grantees)
+    has_role_code = bool(role_code)
     role_code, code = _normalize_text(role_code), _normalize_text(code + b"\n" + role_code)
     kinds = {}
     for name, is_attached, can_connect in await server.fetch_rows(_CANDIDATES_QUERY, database):
@@ -135,38 +121,32 @@ async def _find_roles(
             del kinds[role.name]
             if re.search(_build_use_pattern(role.name), role_code):
                 kinds[role.name] = RoleKind.REFERENCED
-    return kinds
+    return IndirectAccess(kinds, grantees, has_role_code)
 
 
-async def find_indirect_access(
-    server: PostgresServer, session: SqlSession, database: str, known: DatabaseRoles
-) -> IndirectAccess:
-    """`session` is connected to `database`."""
-    has_public_access = await session.fetch_value(_HAS_PUBLIC_ACCESS_QUERY)
-    roles = await _find_roles(server, session, database, known, has_public_access)
-    query = "SELECT has_database_privilege('public', current_database(), 'CONNECT')"
-    return IndirectAccess(roles, has_public_access and await session.fetch_value(query))
-
-
-async def list_unattached_logins(server: PostgresServer) -> list[str]:
-    """Return the roles that a move would carry for their access through PUBLIC."""
-    names = await server.fetch_column(_UNATTACHED_LOGINS_QUERY)
-    roles = await read_roles(server, [name for name in names if not has_invalid_bytes(name)])
-    return [role.name for role in roles if not role.server_rights]
+async def read_required_roles(
+    server: PostgresServer, database: str, access: IndirectAccess
+) -> DatabaseRoles:
+    """Return the roles that a move of `database` carries, and the logins that can use its data."""
+    roles, boundary = await gather_pair(
+        read_database_roles(server, database, access.roles),
+        read_boundary(server, database, access.unrecorded_grantees),
+    )
+    if boundary is None:
+        raise RefusedError(f'database "{database}" does not exist')
+    if access.has_role_code:
+        names = {role.name for role in roles.roles if role.kind is not RoleKind.ADMINISTRATOR}
+        boundary = replace(boundary, tested_roles=frozenset(names))
+    readers = (await read_role_graph(server, boundary)).collect_readers(boundary)
+    return replace(roles, boundary=boundary, readers=readers)
 
 
 async def read_all_roles(
     server: PostgresServer, session: SqlSession, database: str
 ) -> DatabaseRoles:
-    roles = await read_database_roles(server, database)
-    access = await find_indirect_access(server, session, database, roles)
-    if access.roles:
-        roles = await read_database_roles(server, database, access.roles)
-    history = await read_history(server, database, roles, access.is_public)
-    if access.is_public:
-        history = replace(history, suspended_names=await list_suspended_logins(server, database))
-    private_groups = await find_private_groups(server, database, roles)
-    return replace(roles, history=history, private_groups=private_groups)
+    known = await read_database_roles(server, database)
+    access = await find_indirect_access(server, session, database, known)
+    return await read_required_roles(server, database, access)
 
 
 def _build_use_pattern(name: str) -> bytes:

@@ -3,9 +3,11 @@
 from tenantshift.postgres.schema.roles import INTERNAL_ROLE_PREFIX
 from tenantshift.postgres.sql.server import APPLICATION_NAME, PostgresServer
 
+# OFFSET keeps the planner from reading all roles.
 _RECORD_STATEMENT = f"""
 INSERT INTO tenantshift.logins
-SELECT DISTINCT datid, rolname, true FROM pg_stat_activity JOIN pg_authid r ON r.oid = usesysid
+SELECT DISTINCT datid, rolname, true FROM pg_stat_get_activity(NULL),
+    LATERAL (SELECT rolname, rolsuper FROM pg_authid WHERE oid = usesysid OFFSET 0) r
 WHERE backend_type = 'client backend' AND datid IS NOT NULL AND NOT rolsuper
     AND NOT starts_with(rolname, '{INTERNAL_ROLE_PREFIX}')
     AND NOT starts_with(application_name, '{APPLICATION_NAME}')

@@ -6,26 +6,33 @@ After a move it also loses its password, because only the tenant's server learns
 """
 
 import asyncio
+import itertools
 from collections.abc import Callable, Mapping
 
 import structlog
 
+from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.handoff.ledger import LocalLedger
-from tenantshift.postgres.access import departures, password_changes, role_history
+from tenantshift.postgres.access import departures
 from tenantshift.postgres.access.absent_roles import AbsentRoles, choose_definition
+from tenantshift.postgres.access.access_check import AccessCheck
 from tenantshift.postgres.access.grantors import restore_grantors
-from tenantshift.postgres.access.indirect_roles import list_unattached_logins
 from tenantshift.postgres.access.logins import delete_orphaned_logins, record_logins, store_logins
-from tenantshift.postgres.access.private_groups import refuse_merged_groups
+from tenantshift.postgres.access.role_changes import RoleChanges
+from tenantshift.postgres.access.vacant_roles import VacantRoles, find_vacant_roles
 from tenantshift.postgres.schema import roles as role_sql
-from tenantshift.postgres.schema.groups import refuse_additional_members
 from tenantshift.postgres.schema.role_uses import find_using_databases
 from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.sql.quoting import quote_identifier
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlError
 from tenantshift.postgres.state.names import DatabaseNames
-from tenantshift.protocol.errors import InvalidRequestError, RefusedError, UnavailableError
+from tenantshift.protocol.errors import (
+    InvalidRequestError,
+    MoveWaitingError,
+    RefusedError,
+    UnavailableError,
+)
 from tenantshift.protocol.postgres import (
     OWNER_ROLE,
     SUPERUSER_ROLE,
@@ -44,8 +51,13 @@ DELETE FROM tenantshift.roles WHERE NOT EXISTS (
     SELECT FROM pg_authid WHERE oid = role_oid AND rolcanlogin <> is_disabled)
 """
 _OWNER_QUERY = "SELECT pg_get_userbyid(datdba) FROM pg_database WHERE datname = %s"
+_DROP_HISTORY_STATEMENT = """
+DROP TABLE IF EXISTS tenantshift.role_history, tenantshift.owner_members,
+    tenantshift.public_logins, tenantshift.password_changes
+"""
 CLEANUP_INTERVAL_SECONDS = 60.0
 CLEANUP_RETRY_SECONDS = 3.0
+MAX_CONCURRENT_PLANS = 4
 
 logger = structlog.get_logger()
 
@@ -59,6 +71,7 @@ class RoleRegistry:
         get_passwords: Callable[[], Mapping[str, str]],
     ) -> None:
         self.absent_roles = AbsentRoles(server, ledger, names, get_passwords)
+        self.access_check = AccessCheck(server, ledger, names, get_passwords)
         self._server = server
         self._ledger = ledger
         self._names = names
@@ -68,27 +81,14 @@ class RoleRegistry:
         self._failure: str | None = None  # of the latest role that could not be disabled
 
     async def create_tables(self) -> None:
-        await self._server.execute(
-            role_history.HISTORY_TABLE,
-            role_history.OWNER_MEMBERS_TABLE,
-            role_history.PUBLIC_LOGINS_TABLE,
-            password_changes.PASSWORD_CHANGES_TABLE,
-            *departures.DEPARTURE_TABLES,
-        )
+        await self._server.execute(_DROP_HISTORY_STATEMENT, *departures.DEPARTURE_TABLES)
 
     async def run_maintenance(self) -> None:
         """The cleanup covers a deletion that a crash interrupted, and an operator's changes."""
         await record_logins(self._server)
-        await password_changes.record_password_changes(self._server, [])
-        await role_history.record_revocations(self._server)
         if (now := asyncio.get_running_loop().time()) >= self._next_cleanup_time:
             self._next_cleanup_time = now + CLEANUP_INTERVAL_SECONDS
             await delete_orphaned_logins(self._server)
-            await role_history.delete_orphaned_history(self._server)
-            await password_changes.delete_orphaned_changes(self._server)
-            await role_history.record_owner_members(self._server, None)
-            public_logins = await list_unattached_logins(self._server)
-            await role_history.record_public_logins(self._server, public_logins)
             async with self._lock:
                 await self._server.execute(_FORGET_STATEMENT)
                 await departures.delete_orphaned_departures(self._server)
@@ -100,9 +100,19 @@ class RoleRegistry:
     async def _alter_roles(self, *statements: str) -> None:
         await self._server.execute(role_sql.SET_LOCK_TIMEOUT, *statements)
 
-    async def provide_roles(self, required: DatabaseRoles) -> None:
+    async def provide_roles(self, copy: CopyId, required: DatabaseRoles) -> None:
+        """Create the roles that the source's database has got since `import_roles`."""
         async with self._lock:
-            await role_sql.provide_roles(self._server, required.roles, required.foreign_groups)
+            missing, grants = await role_sql.plan_role_changes(
+                self._server, required.roles, required.foreign_groups
+            )
+            if missing or grants:
+                try:
+                    changes = RoleChanges(required, set(missing), grants, VacantRoles())
+                    await self.access_check.check_import(copy, changes)
+                except MoveWaitingError as error:  # No step of the copy can be repeated.
+                    raise RefusedError(f"a role changed during the move, and {error}") from None
+                await role_sql.provide_roles(self._server, required.roles, required.foreign_groups)
 
     async def provide_owner(self, copy: CopyId, name: str) -> None:
         """Define the role `name` if it is missing, has left, or was only referenced here."""
@@ -150,7 +160,6 @@ class RoleRegistry:
             await store_logins(server, database, dict.fromkeys(logins, True))
             await self._enable_roles([*required.privileged_names, *logins])
             await departures.forget_deletion(server, tenant)
-        await role_history.record_owner_members(server, database)
 
     async def _restore_database_roles(self, copy: CopyId, database: str, names: list[str]) -> None:
         """A role gets no password if a membership that it has here was revoked after it left."""
@@ -197,16 +206,15 @@ class RoleRegistry:
     async def _import_definitions(
         self, copy: CopyId, required: DatabaseRoles, roles: dict[str, DatabaseRole]
     ) -> None:
-        await role_sql.refuse_other_public_grants(self._server, required)
-        await role_history.refuse_revoked_logins(self._server, required)
-        revocations = await refuse_additional_members(self._server, required)
-        await refuse_merged_groups(self._server, required)
-        if revocations:
-            await self._alter_roles(*revocations)
+        changes = await self._plan_import(copy, required)
+        await self.access_check.check_import(copy, changes)
+        if revocations := changes.vacant.revocations:
+            await self._alter_roles(*itertools.chain(*revocations.values()))
+            logger.info("memberships_revoked", copy=str(copy), memberships=list(revocations))
         public_roles = {r.name: r for r in required.roles if r.kind is RoleKind.PUBLIC}
         await self._replace_disabled_roles(roles | public_roles)
         created_names = await role_sql.provide_roles(
-            self._server, required.roles, required.foreign_groups
+            self._server, required.roles, required.foreign_groups, changes.vacant.names
         )
         await restore_grantors(self._server, required.roles, created_names)
         await self._replace_passwords(copy, roles)
@@ -234,27 +242,60 @@ class RoleRegistry:
     async def _find_outdated_passwords(
         self, copy: CopyId | None, roles: dict[str, DatabaseRole]
     ) -> list[DatabaseRole]:
-        """Return this server's roles whose password differs from `roles`. Refuse one in use."""
+        """Return this server's roles that must get the password hashes of `roles`.
+
+        A role in use keeps its hash, and is refused unless the stored password matches both.
+        """
         names = [name for name, role in roles.items() if role.needs_equal_password]
         existing = await role_sql.read_roles(self._server, names) if names else []
         outdated = [role for role in existing if not role.has_password_of(roles[role.name])]
-        if outdated:
-            databases = await self._find_password_users(copy, [role.name for role in outdated])
-            for actual in outdated:
-                conflict = roles[actual.name].find_password_conflict(
-                    actual, databases.get(actual.name)
-                )
+        if not outdated:
+            return []
+        databases = await self._find_password_users(copy, [role.name for role in outdated])
+        replaced = []
+        for actual in outdated:
+            role = roles[actual.name]
+            conflict = role.find_password_conflict(actual, databases.get(actual.name))
+            if conflict is None:
+                replaced.append(actual)
+            elif not self.access_check.has_same_password(role, actual):
                 role_sql.refuse_conflict(conflict)
-        return outdated
+        return replaced
 
-    async def check_roles(self, required: DatabaseRoles) -> None:
-        """Raise what `import_roles` would raise now, and change nothing."""
-        await refuse_additional_members(self._server, required)
-        await refuse_merged_groups(self._server, required)
-        await role_sql.refuse_other_public_grants(self._server, required)
-        await role_history.refuse_revoked_logins(self._server, required)
-        await role_sql.plan_role_changes(self._server, required.roles, required.foreign_groups)
-        await self._find_outdated_passwords(None, {role.name: role for role in required.roles})
+    async def _plan_import(self, copy: CopyId | None, required: DatabaseRoles) -> RoleChanges:
+        """Refuse the roles that differ on this server. `copy` is None for a dry run."""
+        server, roles = self._server, {role.name: role for role in required.roles}
+        await role_sql.refuse_other_public_grants(server, required)
+        idle_databases = [
+            self._names.get_name(other)
+            for other, entry in self._ledger.state.copies.items()
+            if other == copy or (entry.move and entry.move.source_copy == other)
+        ]
+        reserved = [names for other, names in self._get_reservations().items() if other != copy]
+        vacant = await find_vacant_roles(server, required, idle_databases, set().union(*reserved))
+        missing, grants = await role_sql.plan_role_changes(
+            server, required.roles, required.foreign_groups, vacant.names, vacant.revocations
+        )
+        replaceable = [r for r in required.roles if r.kind in (RoleKind.TENANT, RoleKind.PUBLIC)]
+        names = {*missing, *await role_sql.list_replaceable_roles(server, replaceable)}
+        names.update(role.name for role in await self._find_outdated_passwords(copy, roles))
+        return RoleChanges(required, names, grants, vacant)
+
+    async def check_arrivals(self, arrivals: list[DatabaseRoles]) -> list[RefusedError | None]:
+        """Return what `import_roles` would raise for each of `arrivals`, and change nothing."""
+
+        async def plan_import(required: DatabaseRoles) -> RoleChanges | RefusedError:
+            try:
+                return await self._plan_import(None, required)
+            except SqlError:
+                raise
+            except RefusedError as error:
+                return error
+
+        plans = await map_concurrently(plan_import, arrivals, MAX_CONCURRENT_PLANS)
+        accepted = [plan for plan in plans if isinstance(plan, RoleChanges)]
+        errors = iter(await self.access_check.check_arrivals(accepted))
+        return [next(errors) if isinstance(plan, RoleChanges) else plan for plan in plans]
 
     async def _find_password_users(self, copy: CopyId | None, names: list[str]) -> dict[str, str]:
         """A retired copy has no clients. An import from the same source has the same passwords."""
@@ -298,8 +339,6 @@ class RoleRegistry:
             await server.execute(role_sql.build_tracking_statement(required.privileged_names))
         reserved_names = self._reserved_names.pop(copy, set())
         names = {role.name for role in required.roles if role.kind is RoleKind.TENANT}
-        if was_active:
-            await role_history.forget_undone_revocations(server, list(names))
         entry = self._ledger.state.copies.get(copy)
         if entry and entry.move:
             await departures.record_move(server, copy.tenant, names | reserved_names)

@@ -2,29 +2,26 @@
 
 import asyncio
 import contextlib
-import hashlib
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.postgres.access import role_history
 from tenantshift.postgres.access.hba import HbaCheck
-from tenantshift.postgres.access.indirect_roles import IndirectAccess, find_indirect_access
+from tenantshift.postgres.access.indirect_roles import (
+    IndirectAccess,
+    find_indirect_access,
+    read_required_roles,
+)
 from tenantshift.postgres.access.logins import read_logins, record_logins, store_logins
-from tenantshift.postgres.access.private_groups import find_private_groups
 from tenantshift.postgres.access.registry import RoleRegistry
-from tenantshift.postgres.access.suspended_logins import list_suspended_logins
+from tenantshift.postgres.access.revocation_check import build_revocation_check
 from tenantshift.postgres.schema.roles import (
     DatabaseRoles,
-    PrivateGroups,
     check_roles_unchanged,
-    read_database_roles,
     read_roles_by_name,
     refuse_conflict,
     refuse_other_public_grants,
 )
-from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.protocol.commands import ServerRequest
@@ -72,10 +69,7 @@ class AccessExport:
         self._origin: str | None = None
         self._is_prepared = False
         self._poolers: list[PoolerInstance] = []
-        self._indirect_access = IndirectAccess({}, is_public=False)
-        self._other_roles: list[str] | None = None  # read once, because other tenants add to them
-        self._suspended_names: list[str] = []  # read before each cutover, outside the write pause
-        self._private_groups = PrivateGroups()
+        self._indirect_access = IndirectAccess()
         self._sent: TenantAccess | None = None
         self._is_confirmed = False  # The target has stored `_sent`.
 
@@ -90,8 +84,6 @@ class AccessExport:
                 )
             self._is_prepared = True
             self._is_confirmed = False  # The import's database exists only now.
-        if self._indirect_access.is_public:
-            self._suspended_names = await list_suspended_logins(server, database)
         await self.send_changes()
 
     async def send_changes(self) -> None:
@@ -100,7 +92,6 @@ class AccessExport:
             return
         if self._sent:
             await check_roles_unchanged(self._server, self._entry.name, self._sent.roles)
-        await role_history.record_roles(self._server, self._entry.name, access.roles)
         self._sent, self._is_confirmed = access, False
         request = ProvideAccess(
             self._move, access, server=target.name, incarnation=target.incarnation
@@ -111,20 +102,12 @@ class AccessExport:
     async def _read_access(self) -> TenantAccess:
         server, database = self._server, self._entry.name
         await record_logins(server)
-        indirect_roles, is_public = self._indirect_access
-        roles = await read_database_roles(server, database, indirect_roles)
-        history = await role_history.read_history(server, database, roles, is_public)
-        if self._other_roles is None:
-            self._private_groups = await find_private_groups(server, database, roles)
-            self._other_roles = await role_history.list_other_roles(server, database, roles)
-        history = replace(
-            history, other_names=self._other_roles, suspended_names=self._suspended_names
-        )
+        roles = await read_required_roles(server, database, self._indirect_access)
         if self._origin is None:
             copy, server_name = self._move.source_copy, self._move.source.name
             self._origin = await self._names.read_successor_origin(copy, server_name)
         return TenantAccess(
-            replace(roles, history=history, private_groups=self._private_groups),
+            roles,
             await read_logins(server, database),
             self._poolers,
             database,
@@ -133,20 +116,9 @@ class AccessExport:
             self._origin,
         )
 
-    def build_password_check(self) -> list[str]:
-        """Return statements for the handoff's transaction, which fail after a later rotation."""
-        roles = [r for r in self._sent.roles.roles if r.needs_equal_password] if self._sent else []
-        if not roles:
-            return []
-        names = ", ".join(quote_literal(role.name) for role in roles)
-        digest = hashlib.sha256("".join(role.verifier or "" for role in roles).encode()).hexdigest()
-        check = f"""BEGIN
-            IF '\\x{digest}' <> (
-                SELECT sha256(coalesce(string_agg(rolpassword, '' ORDER BY rolname), '')::bytea)
-                FROM pg_authid WHERE rolname = ANY(ARRAY[{names}]::name[]))
-            THEN RAISE 'a password changed during the cutover: move the tenant again';
-            END IF; END"""
-        return [f"DO {quote_literal(check)}"]
+    def build_role_check(self) -> list[str]:
+        """Return statements for the handoff's transaction, which fail after a later revocation."""
+        return [build_revocation_check(self._sent.roles.roles)] if self._sent else []
 
 
 class AccessImport:
@@ -187,7 +159,6 @@ class AccessImport:
         await self._registry.import_roles(copy, access.roles)
         await self._check_logins(access)
         await store_logins(self._server, names.get_name(copy), access.logins)
-        await role_history.store_history(self._server, names.get_name(copy), access.roles)
         entry = names.get_entry(copy)._replace(origin=access.origin)
         await names.store_entry(
             copy, entry._replace(original_name=access.original_name, types_epoch=access.types_epoch)
@@ -206,6 +177,7 @@ class AccessImport:
             [
                 read_roles_by_name(self._server, [role.name for role in required]),
                 refuse_other_public_grants(self._server, access.roles),
+                self._registry.access_check.check_boundary(access.roles),
                 self._hba.detect_reload(),
             ]
         )
@@ -214,7 +186,9 @@ class AccessImport:
             if role.kind.is_created and role.name not in existing:
                 raise RefusedError(f'role "{role.name}" was dropped on the target')
             refuse_conflict(role.find_conflict(existing.get(role.name)))
-            if role.needs_equal_password and not role.has_password_of(existing[role.name]):
+            if role.needs_equal_password and not self._registry.access_check.has_same_password(
+                role, existing[role.name]
+            ):
                 raise RefusedError(f'the password of role "{role.name}" changed on the target')
         logins = {
             role.name: existing[role.name]

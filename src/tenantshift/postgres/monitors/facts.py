@@ -5,7 +5,12 @@ import shlex
 from collections.abc import Container, Iterator, Mapping
 from typing import Any
 
-from tenantshift.postgres.access.commands import collect_required_roles, list_enabled_roles
+from tenantshift.postgres.access.commands import (
+    collect_boundaries,
+    collect_required_roles,
+    list_enabled_roles,
+    read_occupied_graph,
+)
 from tenantshift.postgres.monitors.passwords import check_owner_password
 from tenantshift.postgres.moves.driver import PostgresDriver
 from tenantshift.postgres.schema.features import read_features
@@ -45,11 +50,18 @@ async def collect_facts(
 ) -> ServerFacts:
     server = driver.server
     databases = await driver.names.list_databases()
+    roles = await list_enabled_roles(server)
+    is_stored_password = driver.lifecycle.roles.access_check.is_stored_password
     facts = ServerFacts(
         findings=await check_settings(server, driver.ledger.state.limits or ServerLimits()),
-        roles=await list_enabled_roles(server),
+        roles=roles,
         required_roles=(required_roles := await collect_required_roles(server, databases)),
         role_databases=await find_using_databases(server, required_roles),
+        role_graph=await read_occupied_graph(server),
+        boundaries=await collect_boundaries(server, databases),
+        stored_password_roles=await asyncio.to_thread(
+            lambda: {role.name for role in roles if is_stored_password(role.name, role.verifier)}
+        ),
         features=await read_features(server),
         session_defaults=dict(await server.fetch_rows(_SESSION_DEFAULTS_QUERY)),
     )

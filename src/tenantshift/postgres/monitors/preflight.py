@@ -121,13 +121,11 @@ class Preflight:
         server, features = self._server, set(await read_features(self._server))
         unmanaged_databases = await self._driver.names.list_unmanaged_databases()
 
-        async def find_target_problems(encoded: bytes) -> list[Finding]:
-            required = msgspec.msgpack.decode(encoded, type=_Requirements)
+        async def find_target_problems(required: _Requirements) -> list[Finding]:
             findings = [
                 *preflight.find_missing_features(required.features, features),
                 *await _convert_refusal(check_preloaded_libraries(server, required.settings)),
                 *await _convert_refusal(check_environment(server, required.environment)),
-                *await _convert_refusal(self._driver.lifecycle.roles.check_roles(required.roles)),
             ]
             if required.database in unmanaged_databases:
                 findings += await _convert_refusal(
@@ -135,9 +133,12 @@ class Preflight:
                 )
             return findings
 
-        return await map_concurrently(
-            find_target_problems, request.requirements, MAX_CONCURRENT_INSPECTIONS
-        )
+        items = [msgspec.msgpack.decode(item, type=_Requirements) for item in request.requirements]
+        results = await map_concurrently(find_target_problems, items, MAX_CONCURRENT_INSPECTIONS)
+        refusals = await self._driver.lifecycle.roles.check_arrivals([item.roles for item in items])
+        for findings, refusal in zip(results, refusals, strict=True):
+            findings += [_describe_refusal(refusal)] if refusal else []
+        return results
 
     async def drop_templates(self, request: preflight.DropTemplates) -> None:
         await self._driver.templates.drop_idle_templates(idle_seconds=0)
@@ -172,13 +173,17 @@ async def _find_disconnection_cause(server: PostgresServer, database: str) -> st
     return None
 
 
-async def _convert_refusal(check: Awaitable[object]) -> list[Finding]:
+def _describe_refusal(error: RefusedError) -> Finding:
     """A refusal's message is its problem, a colon and its fix."""
+    problem, _, fix = str(error).partition(": ")
+    return Finding("error", problem, fix or "correct that on the server")
+
+
+async def _convert_refusal(check: Awaitable[object]) -> list[Finding]:
     try:
         await check
     except SqlError:
         raise
     except RefusedError as error:
-        problem, _, fix = str(error).partition(": ")
-        return [Finding("error", problem, fix or "correct that on the server")]
+        return [_describe_refusal(error)]
     return []

@@ -313,7 +313,7 @@ class PostgresDriver:
             lock_timeout,
             check,
             *self._rename.build_entry_statements(),
-            *(outgoing.access.build_password_check() if outgoing else []),
+            *(outgoing.access.build_role_check() if outgoing else []),
         ]
 
     async def _build_effects(self, record: records.Record) -> list[str]:

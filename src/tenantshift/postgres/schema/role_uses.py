@@ -17,7 +17,8 @@ SELECT name, min(datname::text) FROM groups, LATERAL (
         SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END FROM pg_shdepend
         WHERE refclassid = 'pg_authid'::regclass AND refobjid = groups.oid
         UNION ALL SELECT setdatabase FROM pg_db_role_setting WHERE setrole = groups.oid
-        UNION ALL SELECT database_oid FROM tenantshift.logins WHERE role_name = name) uses(oid)
+        UNION ALL SELECT database_oid FROM tenantshift.logins JOIN pg_authid ON rolname = role_name
+            WHERE role_name = name AND (is_carried OR rolcanlogin)) uses(oid)
     WHERE (oid IN (SELECT oid FROM databases)) IS TRUE LIMIT 1) used
 JOIN databases ON databases.oid = used.oid GROUP BY name
 """

@@ -1,6 +1,7 @@
 """The roles that a database depends on. All databases of a server share them."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -8,12 +9,13 @@ from msgspec.structs import replace
 
 from tenantshift.postgres.schema.privileges import build_annotation_statements, build_set_clause
 from tenantshift.postgres.schema.role_uses import find_using_databases, list_inactive_databases
-from tenantshift.postgres.sql.catalog_text import build_restoring_statements, has_invalid_bytes
+from tenantshift.postgres.sql.catalog_text import build_restoring_statements
 from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlError
+from tenantshift.protocol.access import Boundary, Reader, RoleConflict
 from tenantshift.protocol.errors import RefusedError, UnavailableError
-from tenantshift.protocol.postgres import DatabaseRole, RoleConflict, RoleKind
+from tenantshift.protocol.postgres import DatabaseRole, RoleKind
 
 INTERNAL_ROLE_PREFIX = "tenantshift_"
 SET_LOCK_TIMEOUT = "SET LOCAL lock_timeout = '200ms'"
@@ -159,17 +161,15 @@ WHERE rolname !~ '^pg_' GROUP BY oid, rolname, rolsuper
 """
 
 # OFFSET, BETWEEN and ORDER BY force index probes: pg_shdepend has a row for each large object.
-ROLE_USE_CONDITION = """EXISTS (
-    SELECT FROM (VALUES {}) roles(oid), LATERAL (
+_UNUSED_GROUPS_QUERY = """
+SELECT rolname FROM pg_authid g WHERE rolname = ANY(%s::name[]) AND NOT EXISTS (
+    SELECT FROM (
         SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END
         FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass
-            AND refobjid BETWEEN roles.oid AND roles.oid ORDER BY refobjid OFFSET 0) uses(oid)
-    WHERE (uses.oid IN (SELECT oid FROM pg_database WHERE datallowconn)) IS TRUE OFFSET 0)"""
-_UNUSED_GROUPS_QUERY = f"""
-SELECT rolname FROM pg_authid g
-WHERE rolname = ANY(%s::name[]) AND NOT {ROLE_USE_CONDITION.format("(g.oid)")} ORDER BY 1
+            AND refobjid BETWEEN g.oid AND g.oid ORDER BY refobjid OFFSET 0) uses(oid)
+    WHERE (uses.oid IN (SELECT oid FROM pg_database WHERE datallowconn)) IS TRUE OFFSET 0)
+ORDER BY 1
 """
-_MANAGERS_QUERY = "SELECT rolname FROM pg_authid WHERE rolcreaterole AND NOT rolsuper ORDER BY 1"
 _PUBLIC_GRANTS_QUERY = """
 SELECT concat(privilege_type, ' ON PARAMETER ', parname)
 FROM pg_parameter_acl, aclexplode(nullif(paracl, '{}')) WHERE grantee = 0 ORDER BY 1
@@ -184,38 +184,23 @@ WHERE rolname = ANY(%s::name[]) AND NOT rolcanlogin AND rolpassword IS NULL
 """
 
 
-class RoleHistory(Struct, frozen=True):
-    """The roles that have no access to a tenant, although a target's copy of them might."""
-
-    former_names: list[str] = []  # of the roles that it once had
-    revoked_logins: list[tuple[str, str]] = []  # a role, and the digest of a password hash
-    has_public_access: bool = False  # Every login role can use some of its data.
-    other_names: list[str] = []  # of the source's roles that are in none of its groups
-    rotations: dict[str, list[str]] = {}  # as from `read_rotations`
-    suspended_names: list[str] = []  # as from `list_suspended_logins`
-
-
-class PrivateGroups(Struct, frozen=True):
-    """The groups that no database but that of `tenant` has used on its server."""
-
-    tenant: str = ""
-    names: list[str] = []
-
-
 class DatabaseRoles(Struct, frozen=True):
     roles: list[DatabaseRole]
     privileged_names: list[str]  # Every member of these is in `roles`.
     public_grants: list[str]  # such as "SET ON PARAMETER log_statement"
-    unused_groups: list[str]  # Membership in these gives access to no database.
-    history: RoleHistory = RoleHistory()
-    private_groups: PrivateGroups = PrivateGroups()
     foreign_groups: dict[str, bool] = {}
-    """The `unused_groups` without a used parent, and whether the database's code can name each.
+    """The groups that give access to no database, and whether the database's code can name each.
 
     Another tenant's group arrives with a common member, and then learns of no revocation.
     """
-    unrestricted_names: list[str] = []
-    """Before PostgreSQL 16, the roles with CREATEROLE, which can grant themselves any group."""
+    boundary: Boundary | None = None  # None if only the definitions were read
+    readers: dict[str, Reader] = {}  # the source's logins that can use the data
+
+
+class PlannedGrant(NamedTuple):
+    group: str
+    member: str
+    statement: str
 
 
 async def read_database_roles(
@@ -238,14 +223,11 @@ async def read_database_roles(
         added := {r.name for r in roles if used_groups & dict(r.memberships).keys()} - used_groups
     ):
         used_groups |= added
-    managers = await server.fetch_column(_MANAGERS_QUERY) if server.major_version < 16 else []
     return DatabaseRoles(
         [_remove_password(role, role.name in disabled) for role in roles],
         privileged_names,
         await server.fetch_column(_PUBLIC_GRANTS_QUERY),
-        unused_groups,
         foreign_groups={g: g in indirect_roles for g in unused_groups if g not in used_groups},
-        unrestricted_names=[name for name in managers if not has_invalid_bytes(name)],
     )
 
 
@@ -329,10 +311,21 @@ async def _select_used_groups(
 
 
 async def plan_role_changes(
-    server: PostgresServer, required: list[DatabaseRole], foreign_groups: Mapping[str, bool]
-) -> tuple[dict[str, DatabaseRole], list[str]]:
-    """Return the missing roles and grants. Refuse a role that differs in more than its password."""
+    server: PostgresServer,
+    required: list[DatabaseRole],
+    foreign_groups: Mapping[str, bool],
+    vacant_names: Collection[str] = (),
+    revoked_memberships: Collection[tuple[str, str]] = (),
+) -> tuple[dict[str, DatabaseRole], list[PlannedGrant]]:
+    """Return the missing roles and grants. Refuse a role that differs in more than its password.
+
+    `vacant_names` get their missing memberships, as if they were new. `revoked_memberships` has
+    the groups and members of those that will be revoked first.
+    """
     existing = await read_roles_by_name(server, [role.name for role in required])
+    for name, role in existing.items():
+        kept = [item for item in role.memberships if (item[0], name) not in revoked_memberships]
+        existing[name] = replace(role, memberships=kept)
     disabled = await list_replaceable_roles(server, required)
     for role in required:
         # An import replaces these fields.
@@ -342,10 +335,8 @@ async def plan_role_changes(
         refuse_conflict(role.find_conflict(existing.get(role.name)))
     missing = {r.name: r for r in required if r.kind.is_created and r.name not in existing}
     new_groups = {r.name for r in required if r.kind is RoleKind.REFERENCED} & {*disabled}
-    new_names, used_groups = (
-        {*missing, *new_groups},
-        await _select_used_groups(server, foreign_groups),
-    )
+    new_names = {*missing, *new_groups, *vacant_names}
+    used_groups = await _select_used_groups(server, foreign_groups)
     grants = [
         grant
         for role in required
@@ -356,10 +347,13 @@ async def plan_role_changes(
 
 
 async def provide_roles(
-    server: PostgresServer, required: list[DatabaseRole], foreign_groups: Mapping[str, bool] = {}
+    server: PostgresServer,
+    required: list[DatabaseRole],
+    foreign_groups: Mapping[str, bool] = {},
+    vacant_names: Collection[str] = (),
 ) -> list[str]:
     """Return the names of the roles that were created."""
-    missing, grants = await plan_role_changes(server, required, foreign_groups)
+    missing, grants = await plan_role_changes(server, required, foreign_groups, vacant_names)
     if not (missing or grants):
         return []
     async with server.borrow_session() as session:
@@ -374,7 +368,10 @@ async def provide_roles(
                     f'the target cannot create role "{role.name}": {error}'
                 ) from None
         tracked = [role for role in missing.values() if role.kind is not RoleKind.PUBLIC]
-        await session.execute(*grants, build_tracking_statement([role.name for role in tracked]))
+        await session.execute(
+            *(grant.statement for grant in grants),
+            build_tracking_statement([role.name for role in tracked]),
+        )
         for role in tracked:
             if role.kind is RoleKind.REFERENCED and role.can_log_in:
                 await session.execute(*build_disabling_statements(role.name))
@@ -394,11 +391,11 @@ def build_revocation(group: str, member: str, grantor: str) -> str:
 def _plan_grants(
     role: DatabaseRole,
     existing: dict[str, DatabaseRole],
-    missing_names: set[str],
+    new_names: set[str],
     foreign_groups: dict[str, bool],
     major_version: int,
-) -> list[str]:
-    """Return the memberships to add: only those of a new role, or in one of `missing_names`.
+) -> list[PlannedGrant]:
+    """Return the memberships to add: only those whose group or member is one of `new_names`.
 
     A database of this server uses `foreign_groups`, so their members here are the current ones.
     """
@@ -408,13 +405,17 @@ def _plan_grants(
     for group, options in role.memberships:
         grant = f"GRANT {quote_identifier(group)} TO {name}"
         grant += f" WITH {options}" if options else ""
-        if actual is None and group in existing and (rights := existing[group].server_rights):
+        if actual and group in _list_groups(actual, options):
+            continue
+        if (
+            role.name in new_names
+            and group in existing
+            and (rights := existing[group].server_rights)
+        ):
             raise RefusedError(
                 f"a move never grants server-wide rights, and on the target {grant} would give "
                 f"{', '.join(rights)}: create role {name} there"
             )
-        if actual and group in _list_groups(actual, options):
-            continue
         if group in foreign_groups:
             if foreign_groups[group] and is_compared:
                 raise RefusedError(
@@ -422,7 +423,7 @@ def _plan_grants(
                     f"another database: revoke it on the source, or else run {grant} there"
                 )
             continue
-        if actual is None or group in missing_names:
+        if role.name in new_names or group in new_names:
             is_supported = major_version >= 16 or options in ("", "ADMIN OPTION")
             is_optional = not role.kind.is_created
             if not (is_optional or is_supported):
@@ -431,7 +432,7 @@ def _plan_grants(
                     "membership or give it the default INHERIT and SET options"
                 )
             if not is_optional or (is_supported and actual and "CREATEROLE" in actual.attributes):
-                grants.append(grant)
+                grants.append(PlannedGrant(group, role.name, grant))
         elif is_compared:
             raise RefusedError(f"role {name} lacks a membership on the target: {grant}")
     if actual and is_compared:

@@ -13,7 +13,6 @@ from tenantshift.postgres.lifecycle.partial_imports import PartialImports
 from tenantshift.postgres.lifecycle.usage import UsageTracker
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.environment import CollationCheck, check_environment
-from tenantshift.postgres.schema.groups import refuse_additional_members
 from tenantshift.postgres.schema.index_builds import IndexBuilder
 from tenantshift.postgres.schema.libraries import check_preloaded_libraries
 from tenantshift.postgres.schema.properties import apply_properties
@@ -74,7 +73,7 @@ class ImportContext:
     names: DatabaseNames
     usage: UsageTracker
     templates: TemplateCache
-    provide_roles: Callable[[DatabaseRoles], Awaitable[None]]
+    provide_roles: Callable[[CopyId, DatabaseRoles], Awaitable[None]]
     extend_reservation: Callable[[CopyId, Footprint], Awaitable[None]]
     pacer: ImportPacer
     checkpointer: ImportCheckpointer
@@ -317,8 +316,7 @@ class Import:
         await context.extend_reservation(self._copy, step.footprint)
         await check_preloaded_libraries(context.server, step.properties.collect_settings(roles))
         self._defaults = await check_environment(context.server, step.environment)
-        await refuse_additional_members(context.server, step.roles)
-        await context.provide_roles(step.roles)
+        await context.provide_roles(self._copy, step.roles)
         for tablespace in step.tablespaces:
             await provide_tablespace(context.server, tablespace, [role.name for role in roles])
         if step.original_name is not None:

@@ -1,0 +1,94 @@
+# One stateless check of who can read a tenant
+
+## The problem
+
+Roles belong to a server, and a database's grants name them. After a move, the same grants apply to another server's
+roles. Three rounds of fixes tried to tell a revoked role from an unrelated one by remembering the past: digests of
+earlier hashes, counts of password changes, lists of former members, of suspended logins and of the tenants that had used a
+group. That took four tables, five modules and three statements a second on an idle server. Each fix left a narrower
+leak, because PostgreSQL keeps no trace of a role that was dropped between two samples
+([access-16](../bugs/access/access-16-revoked-login.md), [leads-1](../bugs/access/leads-1-intermediate-password.md),
+[pooler-2](../bugs/pgbouncer/pooler-2-revoked-owner.md), [docs 8](../bugs/access/shared-roles-and-address-rules.md)).
+
+Those entries argue that two histories with the same catalogs need different answers. They do not: a login that can read
+the tenant on the target, and cannot on the source, is a leak whatever its history is. The earlier design accepted it
+because the only alternative seemed to be that such a fleet never moves. That overlooked `CONNECT`, without which no
+privilege of `PUBLIC` or of a shared group is usable.
+
+## The invariant
+
+For each login and each tenant, the roles through which it can use the tenant's data after a move are among those through
+which it can now, with the same password. That covers both directions: the target's logins and the arriving tenant, and
+the arriving logins and the target's databases. The earlier checks had only fragments of the second.
+
+`protocol/access.py` computes it from two values, without I/O:
+
+- A **boundary**: the roles that have `CONNECT` or can grant it, and those that own or were granted anything in the database.
+- A **role graph**: memberships with `INHERIT`, `SET` and `ADMIN`. A login has a role's privileges through a `SET` path followed
+  by an `INHERIT` path, or because it can grant itself that role. `CONNECT` needs an `INHERIT` path.
+
+The dry run and the import apply the planned role changes to a copy of the graph, so a refused move has changed nothing.
+Just before the commit point the target reads its real graph again, and the source sends its readers again if they have changed.
+The transaction of the handoff then fails if one of the tenant's logins has lost or changed anything since. `doctor` runs
+the same function in the orchestrator.
+
+## Options
+
+| Question | Decision | Rejected |
+|---|---|---|
+| Who may connect? | Whoever may now. `tenant roles --all --restrict` replaces `CONNECT` of `PUBLIC` and groups with the logins that a move carries. | Restricting at the adoption or during a move. It is unattended, but silently locks out a rare client, and each login that is created later. |
+| Is a connection access? | No, only the use of data is. | With `CONNECT` as the test, no database with default grants could move to a server that has another owner. |
+| What counts as data? | For an ordinary role, any row of `pg_shdepend` in the database. It is conservative, and needs no session during the pause. For `PUBLIC` and predefined roles, which it omits: relations, large objects, default privileges and `SECURITY DEFINER` functions. | Comparing each object's privileges. The grants are copied exactly, so equal roles imply equal privileges. |
+| A function of `PUBLIC` in a private schema | It counts only for the roles that can use the schema. | The earlier query ignored schemas, which only carried more roles. As a refusal it would stop every tenant with a job queue's or a monitoring agent's schema. |
+| A returning tenant's old memberships | A role that left with a tenant, and that no database uses, gets the source's memberships. | The earlier refusal with a `REVOKE` to run needs an operator for each tenant, and could not tell a dropped member from one that the other server never had. |
+| Predicting the target's graph | In Python, from the plan | Running the changes in a transaction that is rolled back. A dry run would take locks and OIDs, with a read-only token. |
+| Several tenants in one dry run | Each is checked against the roles of all of them | Checking each alone. A drain to an empty server passed, and was then refused at its second tenant, whose source had disabled the first owner. |
+
+## Two hashes of one name
+
+Two SCRAM hashes with different salts do not show whether their passwords are equal, and a client's proof is valid for one
+salt only, so a gateway learns nothing either. A fleet whose configuration management sets one password on each server has
+the same catalogs as one with a missed rotation. The first must move and the second must not, so something else has to decide:
+
+| Evidence | Result |
+|---|---|
+| No database of the target uses the role | It gets the source's hash, as before. That is each rebuilt or new server. |
+| The stored password matches both hashes | The move keeps both. |
+| The login administers or observes all databases on both servers | Its name and access are compared, but not its password. |
+| None | Refused, until one `role password` or `role sync` for the role |
+
+The third row is an assumption. A backup, monitoring or provisioning role usually has its own hash on each server, and
+its password there already reads each database's rows or statements, or sets the passwords of their owners. A superuser is the same
+case, as is `CREATEROLE` before version 16. My first version also exempted a login that had `CREATEROLE` on a source of version 15
+from every comparison. An existing test showed another customer's namesake reading through a plain membership, so only what it
+administers on the target is exempt.
+
+## The target's own tenants
+
+`pg_shdepend` shows at once whether an arriving login joins a group that another database uses. A grant to `PUBLIC` is visible only from
+inside each database. The target therefore opens a session in each tenant to which a new login could connect. A move that adds
+no login, as in a fleet with one shared role, and a server of restricted tenants need none.
+
+No shared catalog or statistic changes with such a grant, so no cache of these results can be exact. Up to 32 tenants are read for each
+move. Beyond that a result is kept for 0.25 s per further tenant, which bounds the cost at four sessions a second. A refusal always uses
+a new result. An arriving login can thus gain access through a grant to `PUBLIC` that is younger than that age. The catalogs are then
+exactly those that the same grant produces just after the move, or before any `CREATE ROLE` with no move involved.
+
+## What was removed
+
+`role_history.py`, `password_changes.py`, `private_groups.py`, `suspended_logins.py` and `schema/groups.py`, with their four
+tables, which the first start drops. An idle agent now only samples its sessions, with one index probe for each.
+`tenantshift.logins` keeps the operator's `--add` and `--exclude`.
+
+## Wrong guesses
+
+- I expected to need no change to `--exclude`. But an exclusion counted as a use of the role, so after `--all --exclude` a disabled role
+  could not get its password back. The test that shows that the oracle can fail found that. It now counts only while the role can log in.
+- An earlier test expected a move to a group that only the target's provisioning role had created. That login can grant itself the group, and the
+  catalogs equal those of [membership-3](../bugs/access/membership-3-member-with-createrole.md). It is now refused.
+
+## Tests
+
+`test_boundary.py` has the ordinary fleets and the former remainders. `test_random_role_graphs.py` changes roles at random on servers of
+versions 15, 17 and 18. Its oracle shares nothing with the check: it logs in with each password, grants itself every role that it can, and
+reads each table as each role. It also requires that the dry run predicts each outcome.

@@ -1,0 +1,150 @@
+"""Refuses a move after which a login could use data that it cannot use now.
+
+The check compares the catalogs as they are. See journal/design/connect-boundary.md.
+"""
+
+import asyncio
+from collections.abc import Callable, Mapping
+
+from tenantshift.handoff.ledger import LocalLedger
+from tenantshift.postgres.access.boundary import read_role_graph
+from tenantshift.postgres.access.residents import ResidentDatabases
+from tenantshift.postgres.access.role_changes import RoleChanges
+from tenantshift.postgres.schema.roles import DatabaseRoles, refuse_conflict
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlError
+from tenantshift.postgres.state.names import DatabaseNames
+from tenantshift.protocol.access import PUBLIC, RoleConflict, RoleGraph
+from tenantshift.protocol.errors import MoveWaitingError, RefusedError
+from tenantshift.protocol.password_hashes import is_hash_of_password
+from tenantshift.protocol.postgres import OWNER_ROLE, DatabaseRole
+from tenantshift.protocol.types import CopyId, CopyRole
+
+
+class AccessCheck:
+    """Runs on the target. Its caller serializes `check_import` with all changes of roles."""
+
+    def __init__(
+        self,
+        server: PostgresServer,
+        ledger: LocalLedger,
+        names: DatabaseNames,
+        get_passwords: Callable[[], Mapping[str, str]],
+    ) -> None:
+        self._residents = ResidentDatabases(server, ledger, names)
+        self._server = server
+        self._ledger = ledger
+        self._get_passwords = get_passwords
+        self._imports: dict[CopyId, DatabaseRoles] = {}  # those that passed their latest check
+
+    def is_stored_password(self, name: str, verifier: str | None) -> bool:
+        password = self._get_passwords().get(name)
+        return bool(password and verifier and is_hash_of_password(verifier, name, password))
+
+    def _is_one_password(self, name: str, first: str | None, second: str | None) -> bool:
+        """Only the password itself can show that two salted hashes are of the same one."""
+        return first == second or all(self.is_stored_password(name, v) for v in (first, second))
+
+    def has_same_password(self, role: DatabaseRole, other: DatabaseRole) -> bool:
+        is_same = self._is_one_password(role.name, role.verifier, other.verifier)
+        return is_same and role.valid_until == other.valid_until
+
+    def _find_gain(
+        self,
+        graph: RoleGraph,
+        required: DatabaseRoles,
+        departed_names: frozenset[str] = frozenset(),
+    ) -> RoleConflict | None:
+        """`departed_names` are readers that will have left the source before the cutover."""
+        if required.boundary is None:
+            return None
+        equal_passwords = {OWNER_ROLE} | {  # `PasswordMonitor` compares that role's password.
+            role.name
+            for role in required.roles
+            if (node := graph.nodes.get(role.name))
+            and self._is_one_password(role.name, role.verifier, node.verifier)
+        }
+        readers = {k: reader for k, reader in required.readers.items() if k not in departed_names}
+        return graph.find_gain(required.boundary, readers, equal_passwords)
+
+    async def check_boundary(self, required: DatabaseRoles) -> None:
+        """Refuse a login of this server that has more access to the tenant than on its source."""
+        graph = await read_role_graph(self._server, required.boundary)
+        refuse_conflict(self._find_gain(graph, required))
+
+    async def check_import(self, copy: CopyId, changes: RoleChanges) -> None:
+        """Call this before `changes` are made for `copy`."""
+        required, state = changes.required, self._ledger.state
+        if required.boundary:
+            self._imports.pop(copy, None)
+        self._imports = {
+            other: roles
+            for other, roles in self._imports.items()
+            if state.get_role(other) in (CopyRole.IMPORTING, CopyRole.PREPARED)
+        }
+        if not changes.is_empty:
+            others = {other: roles for other, roles in self._imports.items() if other != copy}
+            graph = await read_role_graph(self._server)
+            predicted = changes.apply_to_graph(graph)
+            refuse_conflict(self._find_gain(predicted, required))
+            await self._check_residents(graph, predicted, changes)
+            if changes.list_affected_logins(predicted):
+                self._wait_for_imports(copy, others, graph, predicted)
+        if required.boundary:
+            self._imports[copy] = required
+
+    def _wait_for_imports(
+        self,
+        copy: CopyId,
+        others: Mapping[CopyId, DatabaseRoles],
+        graph: RoleGraph,
+        predicted: RoleGraph,
+    ) -> None:
+        """An import can become active without another check, even if an earlier agent had it."""
+        for other, entry in self._ledger.state.copies.items():
+            if roles := others.get(other):
+                is_exposed = self._find_gain(predicted, roles) and not self._find_gain(graph, roles)
+            else:
+                is_exposed = entry.role is CopyRole.PREPARED and other != copy
+            if is_exposed:
+                raise MoveWaitingError(
+                    f"its logins could gain access to tenant {other.tenant}, which is arriving too"
+                )
+
+    async def _check_residents(
+        self,
+        graph: RoleGraph,
+        predicted: RoleGraph,
+        changes: RoleChanges,
+        dry_run_time: float | None = None,
+    ) -> None:
+        boundary = changes.required.boundary
+        await self._residents.refuse_gains(
+            changes.remove_logins(graph),
+            predicted,
+            changes.list_affected_logins(predicted),
+            boundary.accepted_roles - {PUBLIC} if boundary else (),
+            dry_run_time,
+        )
+
+    async def check_arrivals(self, plans: list[RoleChanges]) -> list[RefusedError | None]:
+        """Return the refusal of each move of one source, in whichever order they will run."""
+        start_time = asyncio.get_running_loop().time()
+        graph = final_graph = await read_role_graph(self._server)
+        for changes in plans:
+            final_graph = changes.apply_to_graph(final_graph)
+        arriving_names = frozenset[str]().union(*(changes.defined_names for changes in plans))
+        errors: list[RefusedError | None] = []
+        for changes in plans:
+            departed_names = arriving_names - {role.name for role in changes.required.roles}
+            try:
+                refuse_conflict(self._find_gain(final_graph, changes.required, departed_names))
+                if not changes.is_empty:
+                    predicted = changes.apply_to_graph(graph)
+                    await self._check_residents(graph, predicted, changes, start_time)
+                errors.append(None)
+            except SqlError:
+                raise
+            except RefusedError as error:
+                errors.append(error)
+        return errors
