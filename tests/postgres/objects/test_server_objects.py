@@ -233,7 +233,15 @@ def test_revoked_access_does_not_return_on_a_previous_server(servers, revocation
     pair = DatabasePair(servers, ROLE_CASE)
     pair.assert_move_succeeds("dump")
     execute_statements(servers, [TARGET], revocation.format(pair.role_prefix))
-    pair.assert_move_is_refused("dump", REVOCATIONS[revocation], SOURCE)
+    if "pg_read_all_data" in revocation or "PARAMETER" in revocation:  # Both are server-wide.
+        pair.assert_move_is_refused("dump", REVOCATIONS[revocation], SOURCE)
+        return
+    pair.assert_move_succeeds("dump", SOURCE)
+    roles = [f"{pair.role_prefix}_{name}" for name in (REVOCATIONS[revocation], "writers")]
+    with open_connection(servers.get_conninfo(SOURCE)) as connection:
+        assert connection.execute("SELECT pg_has_role(%s, %s, 'MEMBER')", roles).fetchone() == (
+            False,
+        )
 
 
 @pytest.mark.parametrize("revocation", REVOCATIONS)
