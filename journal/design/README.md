@@ -13,6 +13,7 @@
 
 - [Admission and catalog transactions](admission.md)
 - [Workflow engine](workflow-engine.md)
+- [One tenant name in the whole fleet](tenant-names.md)
 - [Ordering admin requests: revisions instead of times](admin-revisions.md)
 - [Catalog recovery](catalog-recovery.md)
 - [A server that returns with old state](old-disks.md)

@@ -50,8 +50,9 @@ def test_one_operation_drains_servers_of_two_regions(cluster):
 
 
 def test_commands_report_a_region_that_is_down_and_work_on_the_others(cluster):
+    (tenant,) = cluster.create_tenants("us-1")
     with cluster.get_process("orchestrator-eu-0").keep_paused():
-        (tenant,) = cluster.create_tenants("us-1")
+        cluster.run_json("tenant", "create", tenant, "--region", "us")  # It exists already.
         assert cluster.run_json("tenant", "show", tenant)["region"] == "us"
         listing = cluster.run_command("servers", "--json")
         assert cluster.run_command("audit").returncode == 1
@@ -120,39 +121,33 @@ def test_concurrent_creations_of_one_name_succeed_in_one_region(create_cluster):
             assert "already exists in region" in errors[0][name]["message"]
 
 
-@pytest.mark.xfail(reason="recovery-4", raises=AssertionError)
-def test_name_stays_unique_while_its_region_is_down(create_cluster):
-    cluster = create_cluster(servers=SERVERS[::2], orchestrator_count=1, app_server_count=0)
+def test_creation_needs_one_orchestrator_of_each_region(create_cluster):
+    cluster = create_cluster(servers=SERVERS[::2], orchestrator_count=2, app_server_count=0)
     cluster.run_json("tenant", "create", "acme", "--region=eu")
     cluster.get_process("orchestrator-eu-0").kill()
-    assert cluster.run_command("tenant", "create", "acme", "--region=us").returncode != 0
+    cluster.run_json("tenant", "create", "other", "--region=us")
+    cluster.get_process("orchestrator-eu-1").kill()
+    result = cluster.run_command("tenant", "create", "acme", "--region=us")
+    assert result.returncode == 1
+    assert "region eu cannot confirm" in result.stderr
 
 
-@pytest.mark.parametrize(
-    "restarts_orchestrator",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=[
-                pytest.mark.extended,
-                pytest.mark.xfail(reason="verify-5", raises=AssertionError),
-            ],
-        ),
-    ],
-)
-def test_api_refuses_a_name_of_a_region_that_was_added_later(create_cluster, restarts_orchestrator):
+def test_api_refuses_a_name_of_a_region_that_was_added_later(create_cluster):
     cluster = create_cluster(servers=SERVERS[:1], orchestrator_count=1, app_server_count=0)
     orchestrator = cluster.get_process("orchestrator-eu-0")  # Keeps the flags of this start.
     fleet = tomllib.loads(cluster.fleet_file.read_text())
     write_fleet_file(cluster.fleet_file, fleet | {"servers": SERVERS[::2]})
     cluster.start()
     cluster.run_json("tenant", "create", "acme", "--region=us")
-    if restarts_orchestrator:
-        orchestrator.restart()
-        wait_until(
-            lambda: cluster.run_command("tenant", "create", "other", "--region=eu").returncode == 0,
-            "region eu creates a tenant",
-        )
+    orchestrator.restart()
+    wait_until(
+        lambda: cluster.run_command("tenant", "create", "other", "--region=eu").returncode == 0,
+        "region eu creates a tenant",
+    )
     body = {"tenants": [{"name": "acme"}]}
     assert cluster.create_admin_client("eu").send_request("POST", "/v1/tenants", body)["errors"]
+
+    assert cluster.run_command("region", "forget", "eu", "--region=us").returncode == 1
+    cluster.get_process("orchestrator-us-0").kill()
+    cluster.run_json("region", "forget", "us", "--region=eu")
+    cluster.run_json("tenant", "create", "acme", "--region=eu")

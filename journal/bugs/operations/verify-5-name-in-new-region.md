@@ -15,3 +15,5 @@ orchestrators, signed with the cluster token. The receiver asks them from then o
 Storing it was rejected, because every creation would then wait for a removed region for ever.
 
 **Test.** `tests/unit/cli/test_fleet_client.py`, `test_api_refuses_a_name_of_a_region_that_was_added_later` in `tests/operator/test_regions.py`.
+
+**Outcome.** The catalog now [stores the regions](../../design/tenant-names.md).

@@ -21,3 +21,5 @@ Regions must fail independently, so an outage can still create a duplicate: a re
 No command then removes either tenant without `--region`.
 
 **Test.** `tests/postgres/adoption/test_names_across_regions.py`.
+
+**Outcome.** A creation now [needs every region's answer](../../design/tenant-names.md).

@@ -26,19 +26,28 @@ class _TransactionGuard(NamedTuple):
     check: Callable[[RecordTransaction], None]
 
 
-_TRANSACTION_GUARD = ContextVar[_TransactionGuard | None]("transaction_guard", default=None)
+_TRANSACTION_GUARDS = ContextVar[tuple[_TransactionGuard, ...]]("transaction_guards", default=())
+
+
+def guard_transactions(
+    keys: Sequence[AnyKey], check: Callable[[RecordTransaction], None]
+) -> contextlib.AbstractContextManager[None]:
+    """Run `check` on `keys` first in each `Catalog.transact` of this task and its new tasks."""
+    return _replace_guards((*_TRANSACTION_GUARDS.get(), _TransactionGuard(keys, check)))
+
+
+def suspend_guards() -> contextlib.AbstractContextManager[None]:
+    """Let the block clean up after a request that its guards have stopped."""
+    return _replace_guards(())
 
 
 @contextlib.contextmanager
-def guard_transactions(
-    keys: Sequence[AnyKey], check: Callable[[RecordTransaction], None]
-) -> Iterator[None]:
-    """Run `check` on `keys` first in each `Catalog.transact` of this task and its new tasks."""
-    token = _TRANSACTION_GUARD.set(_TransactionGuard(keys, check))
+def _replace_guards(guards: tuple[_TransactionGuard, ...]) -> Iterator[None]:
+    token = _TRANSACTION_GUARDS.set(guards)
     try:
         yield
     finally:
-        _TRANSACTION_GUARD.reset(token)
+        _TRANSACTION_GUARDS.reset(token)
 
 
 @contextlib.contextmanager
@@ -75,14 +84,16 @@ class Catalog:
         `MAX_KEYS_PER_TRANSACTION` keys. A lost reply is resolved here; `OutcomeUnknownError` is
         raised only if the store then stays down for `TRANSACTION_TIMEOUT_SECONDS`.
         """
-        if (guard := _TRANSACTION_GUARD.get()) is None:
+        if not (guards := _TRANSACTION_GUARDS.get()):
             return await self._committer.transact(keys, function)
 
         def run_guarded(transaction: RecordTransaction) -> ResultT:
-            guard.check(transaction)
+            for guard in guards:
+                guard.check(transaction)
             return function(transaction)
 
-        return await self._committer.transact([*keys, *guard.keys], run_guarded)
+        guard_keys = [key for guard in guards for key in guard.keys]
+        return await self._committer.transact([*keys, *guard_keys], run_guarded)
 
     async def prefetch_records(self, keys: Sequence[AnyKey]) -> None:
         """Read `keys` into the cache, which saves their next transactions a read or a conflict."""

@@ -68,6 +68,7 @@ COMMAND_SECTIONS = {
         CommandEntry("region pause", "control:pause_region", "Start no more moves."),
         CommandEntry("region resume", "control:resume_region", "Start moves again."),
         CommandEntry("region windows", "control:set_windows", "Show or set maintenance windows."),
+        CommandEntry("region forget", "control:forget_region", "Stop asking a removed region."),
     ],
     "Change the fleet": [
         CommandEntry("cordon", "servers:cordon_servers", "Stop placing tenants on servers."),

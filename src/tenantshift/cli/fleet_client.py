@@ -1,13 +1,11 @@
 """Presents the admin APIs of independent regions as one fleet."""
 
-import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, wait
 from functools import partial
 from typing import TypeVar
 
-from tenantshift.concurrency.batching import split_batches
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
 from tenantshift.runtime.admin_client import READ_RETRY_SECONDS, AdminClient, start_thread
@@ -31,11 +29,6 @@ def discover_regions(urls: list[str], transport: HttpTransport) -> dict[str, lis
     return {directory.region: [url for url in own_urls if url not in other_urls], **other_regions}
 
 
-def _list_used_names(client: AdminClient, names: Sequence[str]) -> set[str]:
-    selection = admin.TenantSelection(tenants=list(names))
-    return set(client.call("POST", "/v1/used-tenant-names", list[str], selection))
-
-
 class FleetClient:
     def __init__(
         self,
@@ -46,7 +39,6 @@ class FleetClient:
         self.regions = {
             region: AdminClient(region, urls, transport) for region, urls in region_urls.items()
         }
-        self._all_regions = self.regions
         if len(self.regions) > 1:
             for client in self.regions.values():
                 client.read_retry_seconds = MULTI_REGION_READ_RETRY_SECONDS
@@ -57,30 +49,6 @@ class FleetClient:
     def select_region(self, region: str) -> None:
         self.regions = {region: self.regions[region]}
         self.regions[region].read_retry_seconds = READ_RETRY_SECONDS
-
-    def check_names_in_new_regions(
-        self, client: AdminClient, list_names: Callable[[], Sequence[str]]
-    ) -> None:
-        """Refuse tenant names that are used in a region which was added after `client` started.
-
-        Its orchestrators check the regions that they know.
-        """
-        if len(self._all_regions) == 1:
-            return
-        known_regions = client.get("/v1/regions", admin.RegionDirectory).urls
-        new_clients = [
-            other
-            for region, other in self._all_regions.items()
-            if other is not client and region not in known_regions
-        ]
-        names = list_names() if new_clients else ()
-        for other, batch in itertools.product(
-            new_clients, split_batches(names, admin.MAX_BATCH_SIZE)
-        ):
-            if conflicts := _list_used_names(other, batch) - _list_used_names(client, batch):
-                raise RefusedError(
-                    f"tenant {min(conflicts)} already exists in region {other.region}"
-                )
 
     def get_default_region(self) -> AdminClient:
         """Return the region of --region or --api-url, or else the first of the fleet file."""

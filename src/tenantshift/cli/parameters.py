@@ -24,6 +24,10 @@ def parse_server_name(text: str) -> str:
     return _parse_name("server", text)
 
 
+def parse_region_name(text: str) -> str:
+    return _parse_name("region", text)
+
+
 def parse_tenant_name(text: str) -> str:
     return _parse_name("tenant", text)
 

@@ -1,5 +1,9 @@
 """A tenant's name identifies one database in the whole fleet."""
 
+import pytest
+
+from tenantshift.verification.admin_client import ControlPlaneUnavailableError
+from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import (
     connect_to_server,
     create_postgres_cluster,
@@ -26,10 +30,20 @@ def test_duplicate_name_is_neither_adopted_nor_resolved(create_cluster):
     reply = api.send_request("POST", "/v1/tenants", {"tenants": [{"name": "acme"}]})
     assert "region eu" in reply["errors"]["acme"]["message"]
 
-    # Regions fail independently, so a duplicate can arise during an outage.
     for process in cluster.get_processes("orchestrator"):
         if "-eu-" in process.name:
             process.kill()
+    with pytest.raises(ControlPlaneUnavailableError):
+        api.send_request("POST", "/v1/servers/us-0/adopt", {"include": ["acme"]})
+
+    # An earlier release could create a duplicate, and so can a region that does not know eu.
+    for process in cluster.get_processes("orchestrator"):
+        if "-us-" in process.name:
+            process.kill()
+            process._argv = [flag for flag in process._argv if not flag.startswith("--region-urls")]
+            process.start()
+    wait_until(lambda: cluster.run_command("servers", "--region", "us").returncode == 0, "us runs")
+    cluster.run_json("region", "forget", "eu", "--region", "us")
     api.send_request("POST", "/v1/servers/us-0/adopt", {"include": ["acme"]})
     for command in ("delete", "release"):
         result = cluster.run_command("tenant", command, "acme", "--yes")

@@ -1,11 +1,11 @@
 """An admin request checks its conditions in the transaction that acts on them."""
 
 import asyncio
-import contextvars
 from unittest import mock
 
 import pytest
 
+from tenantshift.catalog.client import suspend_guards
 from tenantshift.orchestrator.consistency import attempts
 from tenantshift.orchestrator.consistency.revisions import RequestScope
 from tenantshift.orchestrator.recovery import lost_server
@@ -135,10 +135,10 @@ async def test_etag_does_not_recur_after_a_catalog_rollback(region):
 @simulate
 async def test_conditional_request_stops_once_a_later_one_has_its_subject(region):
     async def cordon_slowly(api):
-        context = contextvars.copy_context()  # The other requests run outside this guard.
         async with guard_request(api, "a", await api.request_fence.read_etag()):
             for server, subject in (("db-0", "b"), ("db-1", "a")):
-                await asyncio.create_task(accept_request(api, subject), context=context.copy())
+                with suspend_guards():
+                    await accept_request(api, subject)
                 await api.servers.cordon_servers([server])
 
     with pytest.raises(UnavailableError, match="later request"):

@@ -62,17 +62,7 @@ def adopt_tenants(
     spec = postgres_admin.AdoptionSpec(
         include=databases or ["*"], exclude=exclude or [], dry_run=dry_run
     )
-    if len(session.fleet.regions) > 1:  # The orchestrator skips a region that is unavailable.
-        session.fleet.list_servers()
-        session.fleet.require_all_regions()
     path = f"/v1/servers/{server}/adopt"
-
-    def list_names() -> list[str]:
-        preview = msgspec.structs.replace(spec, dry_run=True)
-        planned = client.call("POST", path, list[postgres_admin.AdoptionView], preview)
-        return [view.tenant for view in planned if view.error is None]
-
-    session.fleet.check_names_in_new_regions(client, list_names)
     views = client.call("POST", path, list[postgres_admin.AdoptionView], spec)
     rows = (
         {

@@ -9,7 +9,7 @@ from tenantshift.cli import formatting, waiting
 from tenantshift.cli.commands.moves import format_move, format_queued_moves
 from tenantshift.cli.commands.operations import describe_subject, format_remaining_time
 from tenantshift.cli.operation_parts import find_operation_parts, merge_parts, require_all_parts
-from tenantshift.cli.parameters import IdArgument, TimeoutOption, WatchOption
+from tenantshift.cli.parameters import IdArgument, TimeoutOption, WatchOption, parse_region_name
 from tenantshift.cli.session import CommandSession
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, RefusedError
@@ -150,6 +150,19 @@ def resume_region(
     """Start moves again in every region, or only in --region."""
     update = admin.RegionUpdate(moves_paused=False, forget_absent_servers=forget_absent_servers)
     _update_regions(session, update, "Resumed")
+
+
+def forget_region(
+    session: CommandSession,
+    name: Annotated[str, typer.Argument(metavar="REGION", parser=parse_region_name)],
+) -> None:
+    """Let the other regions create tenants without asking a region that was removed.
+
+    A creation needs every region's answer that its name is unused.
+    """
+    regions = session.fleet.call_regions(lambda client: client.delete(f"/v1/regions/{name}"))
+    session.print_result({"name": name}, f"Region {', '.join(regions)} no longer asks {name}.")
+    session.fleet.require_all_regions()
 
 
 def set_windows(

@@ -44,8 +44,6 @@ def seed_tenants(
     started_at = time.monotonic()
     rows = list(read_csv_rows(path, SeedRow))
     groups = _group_by_region(session, path, rows)
-    for client, group in groups.items():
-        session.fleet.check_names_in_new_regions(client, [row.name for row in group].copy)
     errors = _create_tenants(groups, len(rows))
     for name, error in list(errors.items())[:MAX_PRINTED_ERRORS]:
         session.print_note(f"{name}: {error.message}")

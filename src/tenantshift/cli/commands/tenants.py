@@ -62,15 +62,12 @@ def create_tenant(
         existing_client, existing = fleet.find_tenant(
             name, time.monotonic() + client.read_retry_seconds
         )
-    except NotFoundError:
-        pass
-    except UnavailableError as error:
-        session.print_warning(f"cannot check that the name {name} is unused: {error}")
+    except (NotFoundError, UnavailableError):
+        pass  # The orchestrator asks the other regions too.
     else:
         if server not in (None, existing.server):
             raise RefusedError(f"tenant {name} already exists on {existing.server}")
         client = existing_client
-    fleet.check_names_in_new_regions(client, lambda: [name])
     spec = admin.TenantSpec(name=name, server=server, owner=owner, template=template)
     batch = admin.TenantBatch(tenants=[spec])
     result = client.call("POST", "/v1/tenants", admin.TenantBatchResult, batch)

@@ -72,7 +72,11 @@ async def serve_admin_api(
             store=store,
             get_services=get_services,
             other_regions=OtherRegions(
-                settings.region, settings.region_urls, fleet_http, process.get_credentials
+                settings.region,
+                settings.region_urls,
+                fleet_http,
+                process.get_credentials,
+                get_services,
             ),
         )
         runner = web.AppRunner(

@@ -129,7 +129,7 @@ async def dispatch_request(
 ) -> web.Response:
     token = authorize_request(request, get_credentials(), is_read_only=route.is_read_only)
     if caller := request.headers.get(CALLER_HEADER):
-        context.other_regions.observe_caller(caller)
+        await context.other_regions.observe_caller(caller)
     services = None if route.is_read_only else context.get_services()
     # Reading the body can take long, and a lapse during that time also delays the request.
     renewal_count = services.core.leases.renewal_count if services else 0

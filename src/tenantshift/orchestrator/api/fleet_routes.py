@@ -15,6 +15,12 @@ async def list_regions(context: AdminContext) -> admin.RegionDirectory:
     return admin.RegionDirectory(region=context.region, urls=urls)
 
 
+@routes.add_route("DELETE", "/v1/regions/{name}")
+async def forget_region(context: AdminContext, name: admin.Name) -> None:
+    """Stop asking a removed region for its tenant names."""
+    await context.other_regions.forget_region(name)
+
+
 @routes.add_route("GET", "/v1/region")
 async def get_region(context: AdminContext) -> admin.RegionView:
     """Get the state of this region's control plane."""

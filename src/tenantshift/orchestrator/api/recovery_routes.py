@@ -61,7 +61,7 @@ async def revive_copy(context: AdminContext, name: Name, tenant: Name, body: Cop
     copy = CopyId(tenant, body.epoch)
     services = context.get_services()
     async with context.other_regions.reserve_names([tenant]) as regions:
-        if regions and not await services.tenants.list_used_names([tenant]):
+        if regions:
             raise RefusedError(f"tenant {tenant} already exists in region {regions[tenant]}")
         await unexpected_copies.revive_unexpected_copy(services.core, name, copy)
 

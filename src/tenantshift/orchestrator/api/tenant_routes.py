@@ -21,7 +21,6 @@ async def create_tenants(context: AdminContext, body: admin.TenantBatch) -> admi
     """Create tenants, and wait until each accepts writes or has failed."""
     tenants = context.get_services().tenants
     async with context.other_regions.reserve_names([spec.name for spec in body.tenants]) as regions:
-        own_names = set(await tenants.list_used_names(list(regions)))
         conflicts = {
             name: admin.ErrorView(
                 code=RefusedError.code,
@@ -29,7 +28,6 @@ async def create_tenants(context: AdminContext, body: admin.TenantBatch) -> admi
                 retryable=False,
             )
             for name, region in regions.items()
-            if name not in own_names
         }
         result = await tenants.create_tenants([s for s in body.tenants if s.name not in conflicts])
     return replace(result, errors=result.errors | conflicts)
@@ -39,13 +37,10 @@ async def create_tenants(context: AdminContext, body: admin.TenantBatch) -> admi
 async def list_used_tenant_names(context: AdminContext, body: admin.TenantSelection) -> list[str]:
     """List those of the given names that tenants of this region have.
 
-    It is refused while a request for one of the other names is undecided.
+    It is refused while a request for one of the other names is undecided, and unavailable
+    while the catalog may lack tenants.
     """
-    reserved_names = context.other_regions.list_reserved_names(body.tenants)
-    used_names = await context.get_services().tenants.list_used_names(body.tenants)
-    if undecided := set(reserved_names).difference(used_names):
-        raise RefusedError(f"tenant {min(undecided)} is being created in region {context.region}")
-    return used_names
+    return await context.other_regions.list_used_names(body.tenants)
 
 
 @routes.add_route("GET", "/v1/tenants/{name}")

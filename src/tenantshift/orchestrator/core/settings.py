@@ -47,7 +47,7 @@ class OrchestratorSettings(ProcessSettings, frozen=True, kw_only=True):
     hook_timeout_seconds: Annotated[float, Meta(gt=0)] = 3600.0
     region_urls: Annotated[
         dict[str, tuple[str, ...]],
-        Meta(description="JSON object of orchestrator URLs by region, for the dashboard"),
+        Meta(description="JSON object of orchestrator URLs by region"),
     ] = field(default_factory=dict)
     history_max_count: Annotated[int, Meta(ge=1, description="finished moves that are kept")] = (
         100_000
