@@ -46,6 +46,7 @@
 
 - [How a router finds the primary](router-failover.md)
 - [The HTTP server of the data API](data-api-http-server.md)
+- [Data tokens for one tenant](tenant-tokens.md)
 - [The launcher and the command line](launcher-and-command-line.md)
 
 ## PostgreSQL

@@ -124,6 +124,12 @@ class UnauthorizedError(RefusedError):
     http_status = 401
 
 
+class ForbiddenError(UnauthorizedError):
+    """The token is valid, but does not allow this request."""
+
+    http_status = 403
+
+
 class UnsupportedVersionError(RefusedError):
     """A peer's protocol version or a stored format version is not supported."""
 

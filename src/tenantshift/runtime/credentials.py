@@ -37,6 +37,19 @@ def contains_token(accepted_tokens: Iterable[str], token: str) -> bool:
     return any(hmac.compare_digest(accepted.encode(), encoded) for accepted in accepted_tokens)
 
 
+def derive_tenant_token(data_token: str, tenant: str) -> str:
+    """Return the token that opens only `tenant`, for as long as `data_token` is accepted."""
+    digest = hmac.digest(data_token.encode(), f"tenant:{tenant}".encode(), "sha256")
+    return f"{tenant}.{digest.hex()}"
+
+
+def find_token_tenant(data_tokens: Iterable[str], token: str) -> str | None:
+    """Return the tenant that `token` opens, if it is derived from one of `data_tokens`."""
+    tenant = token.partition(".")[0]
+    derived_tokens = (derive_tenant_token(data_token, tenant) for data_token in data_tokens)
+    return tenant if contains_token(derived_tokens, token) else None
+
+
 def read_credentials(path: Path) -> Credentials:
     try:
         return decode_stored_json(path.read_bytes(), Credentials, path)

@@ -6,9 +6,14 @@ from collections.abc import Awaitable, Callable
 from urllib.parse import unquote_to_bytes
 
 from tenantshift.protocol.data import Precondition, RowOperation, RowRequest, RowResult
-from tenantshift.protocol.errors import InvalidRequestError, StaleEpochError, UnauthorizedError
+from tenantshift.protocol.errors import (
+    ForbiddenError,
+    InvalidRequestError,
+    StaleEpochError,
+    UnauthorizedError,
+)
 from tenantshift.protocol.types import Redirect
-from tenantshift.runtime.credentials import Credentials, contains_token
+from tenantshift.runtime.credentials import Credentials, contains_token, find_token_tenant
 from tenantshift.runtime.http_parser import HttpRequest
 from tenantshift.runtime.http_server import HttpResponse
 
@@ -59,16 +64,21 @@ class DataApi:
         return _build_response(row_request.operation, reply)
 
     def authenticate_request(self, request: HttpRequest) -> None:
-        """The last accepted header is not parsed again until the credentials are reloaded."""
+        """The last header that opened all tenants is not checked again until a reload."""
         header, credentials = request.headers.get(b"authorization", b""), self._get_credentials()
         is_current = credentials is self._accepting_credentials
         if is_current and hmac.compare_digest(header, self._accepted_header):
             return
         scheme, _, token = header.partition(b" ")
-        accepted_tokens = credentials.data_tokens
-        if scheme.lower() != b"bearer" or not contains_token(accepted_tokens, _decode_text(token)):
+        text = _decode_text(token) if scheme.lower() == b"bearer" else ""
+        if contains_token(credentials.data_tokens, text):
+            self._accepted_header, self._accepting_credentials = header, credentials
+            return
+        if (tenant := find_token_tenant(credentials.data_tokens, text)) is None:
             raise UnauthorizedError("send the header 'Authorization: Bearer DATA_TOKEN'")
-        self._accepted_header, self._accepting_credentials = header, credentials
+        match = _TENANT_PATH.match(request.path)
+        if match is None or unquote_to_bytes(match[1]) != tenant.encode():
+            raise ForbiddenError(f"this token opens only the paths of tenant {tenant}")
 
 
 def _parse_row_request(request: HttpRequest, requires_epoch: bool) -> RowRequest:

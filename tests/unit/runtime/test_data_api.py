@@ -22,7 +22,7 @@ from tenantshift.protocol.data import (
     RowResult,
 )
 from tenantshift.protocol.types import Redirect, ServerEndpoint
-from tenantshift.runtime.credentials import Credentials
+from tenantshift.runtime.credentials import Credentials, derive_tenant_token
 from tenantshift.runtime.data_api import DataApi
 from tenantshift.runtime.http_parser import MAX_HEADER_BYTES, HttpRequest
 from tenantshift.runtime.http_server import serve_http
@@ -311,3 +311,26 @@ async def test_absolute_form_target_names_the_same_row(connection):
     response = await connection.send_request("GET", f"http://test:80{ROWS_PATH}key?unused")
     assert response.status == 200
     assert [request.key for request in connection.requests] == [b"key"]
+
+
+@pytest.mark.parametrize(
+    ("token", "tenant", "expected_status"),
+    [
+        (derive_tenant_token("data", "acme"), "acme", 204),
+        (derive_tenant_token("data", "acme"), "%61cme", 204),
+        (derive_tenant_token("data", "acme"), "acme2", 403),
+        (derive_tenant_token("data", "acme"), "acme%2Fother", 403),
+        (derive_tenant_token("data", "acme"), "", 403),
+        (derive_tenant_token("data", "acme").replace("acme", "other"), "other", 401),
+        (derive_tenant_token("revoked", "acme"), "acme", 401),
+        (derive_tenant_token("admin", "acme"), "acme", 401),
+        ("acme.", "acme", 401),
+    ],
+)
+async def test_tenant_token_opens_only_its_tenant(connection, token, tenant, expected_status):
+    """The token is first used for its own tenant, which must not be remembered as access to all."""
+    own_header = {"Authorization": f"Bearer {derive_tenant_token('data', 'acme')}"}
+    assert (await connection.send_request(headers=own_header)).status == 204
+    path, headers = ROWS_PATH.replace("acme", tenant) + "key", {"Authorization": f"Bearer {token}"}
+    assert (await connection.send_request("PUT", path, headers=headers)).status == expected_status
+    assert len(connection.requests) == 1 + (expected_status == 204)

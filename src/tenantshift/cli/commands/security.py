@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 import typer
 
 from tenantshift.cli.formatting import format_count
-from tenantshift.cli.parameters import FleetArgument, YesOption
+from tenantshift.cli.parameters import FleetArgument, YesOption, parse_tenant_name
 from tenantshift.cli.session import CommandSession
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import read_deployment
@@ -24,7 +24,7 @@ from tenantshift.launcher.secret_files import (
 )
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.postgres import format_password_key
-from tenantshift.runtime.credentials import wait_for_reload
+from tenantshift.runtime.credentials import derive_tenant_token, wait_for_reload
 
 KindArgument = Annotated[TokenKind, typer.Argument()]
 SecretsOption = Annotated[
@@ -66,10 +66,22 @@ def _describe_distribution(directory: Path) -> str:
 def show_token(
     session: CommandSession,
     kind: Annotated[Literal["admin", "read-only", "data"], typer.Argument()] = "admin",
+    tenant: Annotated[
+        str | None,
+        typer.Option(
+            metavar="NAME",
+            parser=parse_tenant_name,
+            help="With `data`: a token that opens only this tenant's rows over HTTP.",
+        ),
+    ] = None,
 ) -> None:
     """Print a token of the cluster in the state directory."""
+    if tenant and kind != "data":
+        raise InvalidRequestError(f"--tenant needs the kind `data`, not {kind!r}")
     cluster = session.state.read_cluster_file()
     token = getattr(cluster, f"{kind.replace('-', '_')}_token")
+    if tenant:
+        token = derive_tenant_token(token, tenant)
     session.print_result({"token": token}, token)
 
 

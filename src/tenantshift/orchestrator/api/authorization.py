@@ -5,12 +5,8 @@ from typing import NamedTuple
 
 from aiohttp import web
 
-from tenantshift.protocol.errors import UnauthorizedError
+from tenantshift.protocol.errors import ForbiddenError, UnauthorizedError
 from tenantshift.runtime.credentials import Credentials, contains_token
-
-
-class ForbiddenError(UnauthorizedError):
-    http_status = 403
 
 
 class AcceptedToken(NamedTuple):
