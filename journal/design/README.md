@@ -70,6 +70,7 @@
 - [Reads on a superseded PostgreSQL primary](postgres-reads.md)
 - [A cancelled commit through PgBouncer](cancelled-commits.md)
 - [Servers whose promotion can lose commits](durability.md)
+- [A move must not leave a tenant outside the WAL archive](wal-archiving.md)
 - [A tenant's own statements and the file budget](file-budget.md)
 - [Assumptions about PostgreSQL, libpq and PgBouncer](postgres-assumptions.md)
 

@@ -35,6 +35,7 @@ from tenantshift.protocol.postgres import (
 )
 from tenantshift.protocol.postgres_admin import FindingView
 from tenantshift.protocol.preflight import find_missing_features
+from tenantshift.protocol.problems import STANDBY_MISSING
 
 FACTS_TIMEOUT_SECONDS = 300.0
 MAX_NAMED_DATABASE_COUNT = 20
@@ -64,6 +65,12 @@ async def diagnose_region(core: OrchestratorCore, selected_server: str | None) -
             facts[server.name] = result
             if selected_server in (None, server.name):
                 findings += [(server.name, finding) for finding in result.findings]
+    findings += [
+        (server.name, Finding("error", problem.message, problem.next_step))
+        for server in servers
+        for problem in core.fleet.list_reported_problems(server)
+        if problem.blocks_imports and problem.kind != STANDBY_MISSING  # A move waits for that.
+    ]
     sources = [name for name in facts if selected_server in (None, name)]
     findings += itertools.chain(
         *await gather_all(_check_databases(core, s, facts) for s in sources)

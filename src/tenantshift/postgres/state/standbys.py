@@ -8,6 +8,7 @@ from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.postgres.sql.server import POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.state.durability import find_durability_problem
+from tenantshift.postgres.state.wal_archive import WalArchiveMonitor
 from tenantshift.protocol.errors import MoveWaitingError
 from tenantshift.protocol.postgres import ConfirmStandbys
 from tenantshift.protocol.problems import STANDBY_MISSING, Problem
@@ -69,6 +70,8 @@ class StandbyMonitor:
         self._get_stored_limits = get_limits
         self._remembered_count = 0
         self.streaming_count = 0
+        self.archive = WalArchiveMonitor(name, server, problems)
+        """The server's other copy of its WAL."""
 
     def _get_limits(self) -> ServerLimits:
         return self._get_stored_limits() or ServerLimits()
@@ -83,6 +86,7 @@ class StandbyMonitor:
         await self._server.execute(_TABLE)
         counts = await self._server.fetch_column("TABLE tenantshift.standby_counts")
         self._remembered_count = max([listed_count, *counts])
+        await self.archive.start()
         await self.refresh_count()
 
     async def refresh_count(self) -> None:
@@ -96,6 +100,7 @@ class StandbyMonitor:
         if self.required_count or count:
             problem = await find_durability_problem(self._server, self._name)
         self._problems.set_problems("durability", [problem] if problem else [])
+        await self.archive.check_archiver()
 
     async def confirm_redundancy(self) -> None:
         """Raise unless the required standbys have flushed every earlier commit."""
