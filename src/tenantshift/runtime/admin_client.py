@@ -101,6 +101,7 @@ class AdminClient:
         encoded_body = None if body is None else msgspec.json.encode(body)
         paths = _generate_attempt_paths(method, path)
         delay_seconds = 0.05
+        failure_times: dict[int, float] = {}  # of the first failure, by its HTTP status
         while True:
             try:
                 if_match = None if method == "GET" else self._etag or self._fetch_etag()
@@ -113,8 +114,9 @@ class AdminClient:
                     if self.keeps_revision:
                         raise
                     self._etag = None
-                deadline = deadline or time.monotonic() + DEFAULT_RETRY_SECONDS
-                if time.monotonic() >= deadline:
+                # An early conflict must not use up the retries of a request that runs for long.
+                failed_at = failure_times.setdefault(error.http_status, time.monotonic())
+                if time.monotonic() >= (deadline or failed_at + DEFAULT_RETRY_SECONDS):
                     raise
             time.sleep(delay_seconds)
             delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
