@@ -160,7 +160,7 @@ async def test_revocation_and_rotation_apply_to_an_open_connection(peer):
 @pytest.mark.parametrize("version", [3, 99])
 async def test_unsupported_version_is_refused_with_both_versions(peer, monkeypatch, version):
     monkeypatch.setattr(client, "PROTOCOL_VERSION", version)
-    with pytest.raises(UnreachableError, match=f"version {version} is not supported.*version 4"):
+    with pytest.raises(UnreachableError, match=f"version {version} is not supported.*version 5"):
         await peer.call(Echo(b""))
 
 
