@@ -4,7 +4,6 @@ import contextlib
 import time
 
 from tenantshift.handoff.load import MAX_BURST_SECONDS
-from tenantshift.postgres.generation import MAINTENANCE_INTERVAL_SECONDS
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import (
     connect_to_server,
@@ -12,6 +11,7 @@ from tests.postgres.support.connections import (
     fetch_value,
 )
 
+MEASUREMENT_INTERVAL_SECONDS = 1  # of the agent's task "measuring databases"
 IDLE_SESSION_COUNT = 20
 ANALYZED_TABLE_COUNT = 400
 DDL_BATCH = "CREATE TABLE note (id serial PRIMARY KEY, body text); DROP TABLE note;" * 20
@@ -53,7 +53,7 @@ def test_ddl_in_another_database_is_not_load_of_an_idle_tenant(create_cluster):
             run_transactions(commit_count - matched_count)
             matched_count = commit_count
 
-    time.sleep(2 * MAINTENANCE_INTERVAL_SECONDS)
+    time.sleep(2 * MEASUREMENT_INTERVAL_SECONDS)
     loads = {name: tenant["load"] for name, tenant in cluster.get_tenants().items()}
     assert loads[busy] > 2 * loads[idle]
 
@@ -74,7 +74,7 @@ def test_autovacuum_is_not_load_of_an_idle_tenant(create_cluster):
             return max([count for (count,) in connection.execute(query, [idle])], default=0)
 
         expected_count = wait_until(count_commits, "the session has ended") + ANALYZED_TABLE_COUNT
-        time.sleep(2 * MAINTENANCE_INTERVAL_SECONDS)
+        time.sleep(2 * MEASUREMENT_INTERVAL_SECONDS)
         connection.execute("ALTER SYSTEM SET autovacuum = on")
         connection.execute("SELECT pg_reload_conf()")
         wait_until(lambda: count_commits() >= expected_count, "autovacuum has analyzed the tables")
