@@ -37,6 +37,7 @@ def start_cluster(
     """Starts servers `db-0`, `db-1`, ... under TMPDIR. The data is kept after a failure."""
     fleet = {
         "rebalancer": {"enabled": False},
+        "gateway": {"default_pool_mode": "transaction"},
         "server_defaults": {"replica_count": arguments.replica_count},
         "servers": [{"name": f"db-{index}"} for index in range(server_count)],
         **fleet_keys,
@@ -47,6 +48,14 @@ def start_cluster(
         os.sync()
         yield cluster
     shutil.rmtree(directory)
+
+
+def find_pgbouncer() -> str:
+    """Returns the path of the PgBouncer with which benchmarks compare the gateway."""
+    path = shutil.which("pgbouncer", path=os.pathsep.join([*os.get_exec_path(), "/usr/sbin"]))
+    if path is None:
+        raise SystemExit("pgbouncer is not installed: run scripts/install-postgres.sh")
+    return path
 
 
 def verify_recording(recording: Recording) -> Report:

@@ -1,4 +1,4 @@
-"""Compares a stock PgBouncer, the managed one, and a stock one with HAProxy behind it.
+"""Compares a stock PgBouncer, the gateway, and a stock one with HAProxy behind it.
 
 A relay could inspect every reply for the warning of a cancelled commit; this one only forwards, so
 it bounds that design. See journal/design/cancelled-commits.md. Needs `haproxy` in PATH:
@@ -24,7 +24,7 @@ from tests.postgres.support.connections import (
     fetch_value,
     get_password,
 )
-from tests.postgres.support.poolers import get_pooler_address
+from tests.postgres.support.gateways import get_gateway_address
 
 ROUND_COUNT = 7
 PGBOUNCER_FILE = """[databases]
@@ -98,10 +98,10 @@ def test_compare_throughput(create_cluster):
         relay_port = start_proxy(["haproxy", "-f"], HAPROXY_FILE, server_port)
         ports = {
             "stock": start_proxy(["pgbouncer"], PGBOUNCER_FILE, server_port),
-            "managed": get_pooler_address(cluster).rpartition(":")[2],
+            "gateway": get_gateway_address(cluster).rpartition(":")[2],
             "relay": start_proxy(["pgbouncer"], PGBOUNCER_FILE, relay_port),
         }
-        run_pgbench(ports["managed"], "--initialize", "--quiet")
+        run_pgbench(ports["gateway"], "--initialize", "--quiet")
         for workload in ("--select-only", f"--file={directory}/short.sql"):
             rates = {name: [] for name in ports}
             for _ in range(ROUND_COUNT):

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Installs what the PostgreSQL driver's tests and benchmarks run: PostgreSQL, PgBouncer and pgcopydb
-# from Debian, and newer major versions of PostgreSQL, with pgvector and PostGIS, from conda-forge.
+# Installs what the PostgreSQL driver's tests and benchmarks run: PostgreSQL from Debian, and newer
+# major versions, with pgvector and PostGIS, from conda-forge. Only benchmarks use PgBouncer and
+# pgcopydb, for comparison.
 set -euo pipefail
 
 # Outside any home directory, because a server started by root runs as the user `postgres`.

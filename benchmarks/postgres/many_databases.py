@@ -38,7 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--tenant-count", type=int, default=4000)
     parser.add_argument("--active-count", type=int, default=50, help="tenants with traffic")
     parser.add_argument("--requests-per-second", type=float, default=100)
-    parser.add_argument("--shard-count", type=int, default=1, help="of PgBouncer")
+    parser.add_argument("--gateway-count", type=int, default=1)
     parser.add_argument("--moves-per-line", type=int, default=500)
     parser.add_argument("--max-line-count", type=int, help="then cancel the rebuild")
     return parser.parse_args()
@@ -132,7 +132,7 @@ def main() -> None:
         servers=servers_list,
         server_defaults=defaults,
         hooks={"upgrade": hook},
-        pgbouncer={"shard_count": arguments.shard_count},
+        gateway={"count": arguments.gateway_count, "default_pool_mode": "transaction"},
     ) as cluster:
         servers = PostgresServers(cluster)
         with ThreadPoolExecutor(THREAD_COUNT) as executor:

@@ -1,4 +1,4 @@
-"""Compares `pgbench -S` through tenantshift's PgBouncer with an unmanaged one, alternately.
+"""Compares `pgbench -S` through the gateway with a stock PgBouncer, alternately.
 
 Prints one JSON object with the transactions per second of each run.
 """
@@ -12,9 +12,8 @@ from collections.abc import Iterator
 
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from benchmarks.common import create_parser, start_cluster
+from benchmarks.common import create_parser, find_pgbouncer, start_cluster
 from benchmarks.postgres.large_tenant import find_database
-from tenantshift.pgbouncer.instance.program import find_pgbouncer
 from tenantshift.postgres.sql.programs import find_client_program
 from tenantshift.verification.postgres import PostgresServers
 
@@ -44,7 +43,7 @@ def run_stock_pooler(servers: PostgresServers, port: int) -> Iterator[str]:
         f"[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {port}\nunix_socket_dir =\n"
         f"auth_type = scram-sha-256\nauth_file = {users}\npool_mode = transaction\n"
     )
-    argv = [find_pgbouncer().path, "--quiet", configuration]
+    argv = [find_pgbouncer(), "--quiet", configuration]
     with subprocess.Popen(argv, user="postgres" if os.getuid() == 0 else None) as process:
         try:
             yield make_conninfo(host="127.0.0.1", port=port, dbname=TENANT, **login)
@@ -62,8 +61,8 @@ def main() -> None:
         servers = PostgresServers(cluster)
         cluster.run_json("tenant", "create", TENANT, "--server", "db-0")
         with run_stock_pooler(servers, arguments.stock_port) as stock:
-            conninfos = {"managed": servers.wait_for_pooled_conninfo(TENANT), "stock": stock}
-            run_pgbench(conninfos["managed"], "--initialize", "--scale=5")
+            conninfos = {"gateway": servers.wait_for_pooled_conninfo(TENANT), "stock": stock}
+            run_pgbench(conninfos["gateway"], "--initialize", "--scale=5")
             rates: dict[str, list[int]] = {name: [] for name in conninfos}
             for _ in range(arguments.run_count):
                 for name, conninfo in conninfos.items():

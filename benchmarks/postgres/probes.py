@@ -1,4 +1,4 @@
-"""Writes to each moving tenant through PgBouncer, open-loop, and records its longest write."""
+"""Writes to each moving tenant through the gateway, open-loop, and records its longest write."""
 
 import contextlib
 import itertools

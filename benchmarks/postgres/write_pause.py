@@ -1,6 +1,6 @@
 """Measures the write pause of a PostgreSQL tenant at emulated round trip times. This needs root.
 
-One tenant moves back and forth, and a client writes through PgBouncer every 5 ms. Prints one JSON
+One tenant moves back and forth, and a client writes through the gateway every 5 ms. Prints one JSON
 object for each strategy. The number of sequential round trips is the slope of the median between
 the first and the last round trip time.
 """

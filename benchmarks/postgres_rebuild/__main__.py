@@ -76,6 +76,7 @@ def create_fleet(options: argparse.Namespace) -> dict[str, Any]:
         "hooks": {"upgrade": hook},
         **({"erasing_hooks": ["upgrade"]} if options.erasing_hook else {}),
         "rebalancer": {"enabled": False},
+        "gateway": {"default_pool_mode": "transaction"},
         **options.fleet_settings,
         "server_defaults": defaults | options.fleet_settings.get("server_defaults", {}),
     }

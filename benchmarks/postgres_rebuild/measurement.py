@@ -129,7 +129,7 @@ class PostgresMeasurement:
         )
 
     def _route_tenants(self) -> None:
-        """Returns once PgBouncer accepts every tenant's clients."""
+        """Returns once the gateway accepts every tenant's clients."""
 
         def adopt_databases(server: str) -> None:
             self._cluster.run_json("tenant", "adopt", "--server", server)
@@ -142,7 +142,7 @@ class PostgresMeasurement:
             return True
 
         def wait_for_route(tenant: databases.Tenant) -> None:
-            wait_until(lambda: can_connect(tenant), f"PgBouncer routes {tenant.name}")
+            wait_until(lambda: can_connect(tenant), f"the gateway routes {tenant.name}")
 
         with ThreadPoolExecutor(CHECK_THREAD_COUNT) as executor:
             if not self._peer:

@@ -8,9 +8,9 @@ from collections.abc import Iterator
 
 from psycopg.conninfo import make_conninfo
 
+from benchmarks.common import find_pgbouncer
 from benchmarks.postgres_rebuild.databases import OWNER_PASSWORD, generate_tenants
 from benchmarks.postgres_rebuild.servers import ServerDirectory
-from tenantshift.pgbouncer.instance.program import find_pgbouncer
 
 
 def _get_address(options: argparse.Namespace) -> tuple[str, int]:
@@ -46,7 +46,7 @@ def run_pooler(options: argparse.Namespace, servers: ServerDirectory) -> Iterato
     }
     lines += ["[pgbouncer]", *(f"{name} = {value}" for name, value in settings.items())]
     configuration.write_text("\n".join([*lines, ""]))
-    argv = [find_pgbouncer().path, "--quiet", configuration]
+    argv = [find_pgbouncer(), "--quiet", configuration]
     with subprocess.Popen(argv, user="postgres" if os.getuid() == 0 else None) as process:
         try:
             yield

@@ -1,4 +1,4 @@
-"""Measures the write pause of moves, as a client that writes every 5 ms through PgBouncer."""
+"""Measures the write pause of moves, as a client that writes every 5 ms through the gateway."""
 
 import contextlib
 import itertools

@@ -1,4 +1,4 @@
-"""Logs each SQL round trip and RPC of the agents and PgBouncers.
+"""Logs each SQL round trip and RPC of the agents and gateways.
 
 See journal/design/postgres-move-cost.md.
 
@@ -38,16 +38,19 @@ def describe_statement(session, *statements):
 
 if "TRACE_FILE" in os.environ and {
     "tenantshift.postgres",
-    "tenantshift.pgbouncer.instance",
+    "tenantshift.gateway",
 } & set(sys.orig_argv):
-    from tenantshift.pgbouncer.instance.console import Console
+    from tenantshift.gateway.control.server_watch import ServerWatch
+    from tenantshift.gateway.data.proxy import Proxy
     from tenantshift.postgres.sql.server import PostgresServer
     from tenantshift.postgres.sql.session import SqlSession
     from tenantshift.postgres.transfer.step_pipeline import StepPipeline
     from tenantshift.protocol.server_client import ServerClient
 
     descriptor = os.open(os.environ["TRACE_FILE"], os.O_WRONLY | os.O_APPEND | os.O_CREAT)
-    process_name = next(a for a in sys.orig_argv if "source-" in a or "target-" in a or "-0-0" in a)
+    process_name = next(
+        a for a in sys.orig_argv if "source-" in a or "target-" in a or "gateway-" in a
+    )
     process_name = process_name.removeprefix("--name=")[:12]
     for method_name in ("execute", "fetch_rows", "copy_in", "start_copy", "commit_and_query"):
         trace_method(SqlSession, method_name, describe_statement)
@@ -56,5 +59,5 @@ if "TRACE_FILE" in os.environ and {
     trace_method(PostgresServer, "_connect", lambda _: "connect")
     trace_method(PostgresServer, "run_client_program", lambda _, name, *__: name)
     trace_method(ServerClient, "call", lambda _, __, request, *___: f"RPC {type(request).__name__}")
-    for method_name in ("run_command", "run_batch", "pause_databases"):
-        trace_method(Console, method_name, lambda _, c, name=method_name: f"console {name} {c}")
+    trace_method(ServerWatch, "call_agent", lambda _, request, __: f"RPC {type(request).__name__}")
+    trace_method(Proxy, "pause_tenant", lambda _, tenant, *__: f"pause {tenant}")

@@ -68,6 +68,7 @@
 - [Measuring a PostgreSQL tenant's load](postgres-load.md)
 - [Patroni, and primaries with an old disk](patroni.md)
 - [Reads on a superseded PostgreSQL primary](postgres-reads.md)
+- [The gateway's control plane](gateway-control-plane.md)
 - [A cancelled commit through PgBouncer](cancelled-commits.md)
 - [Servers whose promotion can lose commits](durability.md)
 - [A move must not leave a tenant outside the WAL archive](wal-archiving.md)

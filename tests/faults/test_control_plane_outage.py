@@ -12,7 +12,7 @@ from tenantshift.verification.history import Origin
 from tenantshift.verification.polling import wait_until
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.workload import Workload
-from tests.postgres.support.poolers import pause_processes
+from tests.postgres.support.gateways import pause_processes
 
 OUTAGE_SECONDS = MAX_WRITE_OUTAGE_SECONDS + 20
 CUTOVER_STEPS = [

@@ -27,11 +27,16 @@ COPY_FAILPOINT = "storage.before_manifest"
 
 
 def create_fleet(server_count=3, **overrides):
-    """Servers `db-0`... with one member each, and no rebalancer. `overrides` are fleet keys."""
+    """Servers `db-0`... with one member each, and no rebalancer. `overrides` are fleet keys.
+
+    Tenants have transaction pooling, so that a test's connections outlast moves.
+    """
+    gateway = {"default_pool_mode": "transaction", **overrides.get("gateway", {})}
     return {
         "servers": [{"name": f"db-{index}"} for index in range(server_count)],
         "rebalancer": {"enabled": False},
         **overrides,
+        "gateway": {key: value for key, value in gateway.items() if value is not None},
         "server_defaults": {"replica_count": 1, **overrides.get("server_defaults", {})},
     }
 

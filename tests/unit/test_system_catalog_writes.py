@@ -24,7 +24,6 @@ PERMITTED_FILES = {
     "postgres/lifecycle/copies.py",
     "postgres/lifecycle/drop_obstacles.py",
     "postgres/moves/handoff_rename.py",
-    "postgres/routing/shard_directories.py",
     "postgres/schema/amendments.py",
     "postgres/schema/confinement.py",
     "postgres/schema/constant_cycles.py",

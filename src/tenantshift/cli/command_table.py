@@ -18,7 +18,7 @@ GROUP_SUMMARIES = {
     "tenant": "Create, list, show, pin or delete tenants.",
     "region": "Pause or resume all moves in a region, or limit them to windows.",
     "catalog": "Back up or restore the catalog.",
-    "role": "Let a PostgreSQL role log in through PgBouncer.",
+    "role": "Manage the passwords of PostgreSQL roles.",
     "routes": "Export where each tenant is.",
     "token": "Show or rotate access tokens.",
 }

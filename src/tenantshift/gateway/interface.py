@@ -9,7 +9,7 @@ from typing import Annotated, Protocol
 
 from msgspec import Meta, Struct
 
-from tenantshift.protocol.poolers import PoolMode
+from tenantshift.protocol.gateways import PoolMode
 from tenantshift.protocol.postgres import DatabaseLocation
 
 get_boot_time = partial(time.clock_gettime, time.CLOCK_BOOTTIME)

@@ -304,7 +304,7 @@ def _build_cluster_file(state: StateDirectory, deployment: Deployment) -> Cluste
     layout = Layout(deployment, state)
     specs = build_process_specs(layout)
     credentials = read_credentials(state.credentials_file)
-    has_postgres = any(spec.identity.role == ProcessRole.PGBOUNCER for spec in specs)
+    has_postgres = any(spec.identity.role == ProcessRole.GATEWAY for spec in specs)
     return ClusterFile(
         admin_token=credentials.admin_tokens[0],
         read_only_token=credentials.read_only_tokens[0],

@@ -4,14 +4,16 @@ import contextlib
 import hashlib
 import tempfile
 from pathlib import Path
+from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from tenantshift.launcher import secret_files
 from tenantshift.launcher.fleet import FleetConfig, ServerConfig
 from tenantshift.launcher.fleet_file import check_topology
 from tenantshift.launcher.layout import Deployment
-from tenantshift.launcher.postgres import check_poolers_stay
+from tenantshift.launcher.pgbouncer_upgrade import upgrade_deployment
 from tenantshift.launcher.processes import stop_named_processes
 from tenantshift.launcher.state import StateDirectory, read_json_file
 from tenantshift.protocol.errors import InvalidRequestError
@@ -23,7 +25,23 @@ _IMMUTABLE_SERVER_KEYS = ("driver", "region", "replica_count")
 
 def read_deployment(state: StateDirectory) -> Deployment:
     state.read_cluster_file()  # Explains a wrong --state-dir.
-    return read_json_file(state.deployment_file, Deployment)
+    deployment, dropped_parameters = _read_deployment_file(state)
+    if dropped_parameters:
+        raise InvalidRequestError(
+            f"the gateway has no replacement for the PgBouncer parameters {dropped_parameters} in "
+            f"{state.deployment_file}: run `tenantshift up FLEET.toml`"
+        )
+    return deployment
+
+
+def _read_deployment_file(state: StateDirectory) -> tuple[Deployment, list[str]]:
+    """Also return the PgBouncer parameters of an earlier release that have no replacement."""
+    document = read_json_file(state.deployment_file, dict[str, Any])
+    try:
+        dropped_parameters = upgrade_deployment(document)
+        return msgspec.convert(document, Deployment), dropped_parameters
+    except msgspec.ValidationError as error:
+        raise InvalidRequestError(f"{state.deployment_file} is corrupt: {error}") from None
 
 
 def install_fleet(
@@ -109,7 +127,7 @@ def apply_fleet(
     working_directory = str(fleet_path.absolute().parent)
     if not state.deployment_file.exists():
         return Deployment(fleet=fleet, host=host, working_directory=working_directory)
-    previous = read_json_file(state.deployment_file, Deployment)
+    previous, _ = _read_deployment_file(state)
     _check_unchanged(state, "--host", previous.host, host)
     _check_unchanged(state, f"{fleet_path}: catalog", previous.fleet.catalog, fleet.catalog)
     if fleet.hosts:
@@ -131,7 +149,6 @@ def apply_fleet(
                 f"created on {list(old.hosts)}, and would start with empty directories: "
                 "keep each remaining host at its index"
             )
-    check_poolers_stay(previous.fleet, fleet)
     fleet = replace(fleet, servers=tuple(servers.values()))
     return replace(previous, fleet=fleet, working_directory=working_directory)
 

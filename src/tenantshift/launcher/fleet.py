@@ -5,12 +5,16 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from tenantshift.dbserver.settings import DEFAULT_PACING_DELAY_MS
+from tenantshift.gateway.interface import DataPlaneSettings
+from tenantshift.gateway.settings import SslMode
 from tenantshift.postgres.state.settings import DEFAULT_MAX_RETAINED_WAL_BYTES
 from tenantshift.protocol.admin import Count, Labels, LoadWeight, Name, PositiveCount
+from tenantshift.protocol.gateways import PoolMode
 from tenantshift.protocol.types import DriverName, Durability, ServerLimits
 
 DEFAULT_REGION = "default"
 _DEFAULT_LIMITS = ServerLimits()
+_GATEWAY_LIMITS = DataPlaneSettings()
 
 Seconds = Annotated[float, Meta(gt=0, le=10**9)]
 HostAddress = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,252}$(?!\n)")]
@@ -85,18 +89,53 @@ class PostgresConfig(Section, frozen=True, kw_only=True):
     ] = DEFAULT_MAX_RETAINED_WAL_BYTES
 
 
-class PgBouncerConfig(Section, frozen=True, kw_only=True):
-    """The PgBouncers of each region that has a PostgreSQL server."""
+class GatewayConfig(Section, frozen=True, kw_only=True):
+    """The SQL gateways of each region that has a PostgreSQL server. Limits apply to each one."""
 
-    shard_count: Annotated[
-        int,
-        Meta(ge=1, le=1000),
-        describe_key("Each tenant uses one shard. Changing this changes connection URLs."),
+    count: Annotated[
+        int, Meta(ge=1, le=1000), describe_key("Per region, in a fleet without `[[hosts]]`.")
     ] = 1
-    instance_count: Annotated[
-        int, Meta(ge=1, le=8), describe_key("PgBouncer processes per shard.")
-    ] = 1
-    parameters: Annotated[Parameters, describe_key("PgBouncer settings.")] = {}
+    default_pool_mode: Annotated[
+        PoolMode | None,
+        describe_key("Mode of tenants without a `tenant pool-mode`. Default: `session`."),
+    ] = None
+    max_client_connections: Annotated[PositiveCount, describe_key("Maximum clients.")] = (
+        _GATEWAY_LIMITS.max_client_connections
+    )
+    max_server_connections: Annotated[
+        PositiveCount,
+        describe_key("Maximum backends on one server, within a share of its `max_connections`."),
+    ] = _GATEWAY_LIMITS.max_server_connections
+    pool_size: Annotated[
+        PositiveCount, describe_key("Maximum backends of one role in a `transaction` tenant.")
+    ] = _GATEWAY_LIMITS.pool_size
+    session_pool_size: Annotated[
+        PositiveCount, describe_key("Maximum backends of one role in a `session` tenant.")
+    ] = _GATEWAY_LIMITS.session_pool_size
+    queue_timeout_s: Annotated[
+        Seconds, describe_key("Maximum wait of a client for a backend, a cutover or a failover.")
+    ] = _GATEWAY_LIMITS.queue_timeout_s
+    idle_backend_timeout_s: Annotated[
+        Seconds, describe_key("A backend that no client uses is closed after this time.")
+    ] = _GATEWAY_LIMITS.idle_backend_timeout_s
+    stall_timeout_s: Annotated[
+        Seconds, describe_key("Maximum stall of a client during its login, or within a message.")
+    ] = _GATEWAY_LIMITS.stall_timeout_s
+    server_tls_sslmode: Annotated[
+        SslMode | None,
+        describe_key("As libpq's `sslmode`. Default: `require` with TLS, and `prefer` without."),
+    ] = None
+    server_tls_ca_file: Annotated[
+        str | None, describe_key("Verifies the servers. Default: the fleet's authority.")
+    ] = None
+    server_tls_cert_file: Annotated[
+        str | None, describe_key("The certificate that the gateway presents to servers.")
+    ] = None
+    server_tls_key_file: Annotated[str | None, describe_key("The key of that certificate.")] = None
+    client_tls_cert_file: Annotated[
+        str | None, describe_key("The certificate for clients. Default: the host's.")
+    ] = None
+    client_tls_key_file: Annotated[str | None, describe_key("The key of that certificate.")] = None
 
 
 class WebhookConfig(Section, frozen=True, kw_only=True):
@@ -142,7 +181,7 @@ class HostConfig(Section, frozen=True, kw_only=True):
         HostAddress | None, describe_key("DNS name or IPv4 address. Default: `name`.")
     ] = None
     region: Annotated[
-        Name, describe_key("Region of this host's catalog member, orchestrators and app servers.")
+        Name, describe_key("Region of this host's processes, except servers' members.")
     ] = DEFAULT_REGION
     catalog: Annotated[
         bool, describe_key("Runs a catalog member. A region needs 1 for SQLite, or 3 for etcd.")
@@ -153,9 +192,10 @@ class HostConfig(Section, frozen=True, kw_only=True):
     app_server_count: Annotated[
         int, Meta(ge=0, le=20), describe_key("App servers on this host.")
     ] = 0
-    pgbouncer: Annotated[
-        bool, describe_key("If it has an orchestrator, this host takes its turn for PgBouncers.")
-    ] = True
+    gateway_count: Annotated[
+        Annotated[int, Meta(ge=0, le=1000)] | None,
+        describe_key("SQL gateways on this host. Default: 1 if it has an orchestrator."),
+    ] = None
 
 
 class ServerDefaults(Section, frozen=True, kw_only=True):
@@ -247,7 +287,7 @@ class FleetConfig(Section, frozen=True, kw_only=True):
     rebalancer: RebalancerConfig = RebalancerConfig()
     moves: MovesConfig = MovesConfig()
     postgres: PostgresConfig = PostgresConfig()
-    pgbouncer: PgBouncerConfig = PgBouncerConfig()
+    gateway: GatewayConfig = GatewayConfig()
     webhook: WebhookConfig = WebhookConfig()
     network: NetworkConfig = NetworkConfig()
     etcd: EtcdConfig = EtcdConfig()

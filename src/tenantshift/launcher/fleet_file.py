@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 
 from tenantshift.launcher.fleet import FleetConfig, Section, ServerConfig
+from tenantshift.launcher.pgbouncer_upgrade import refuse_pgbouncer_keys
 from tenantshift.protocol.admin import describe_validation_error
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.types import FLUSHING_COMMIT_LEVELS, DriverName
@@ -51,6 +52,7 @@ def build_server(fleet: FleetConfig, keys: dict[str, Any]) -> ServerConfig:
 
 
 def _convert_document(document: dict[str, Any]) -> FleetConfig:
+    refuse_pgbouncer_keys(document)
     try:
         fleet = msgspec.convert(document, FleetConfig)
     except msgspec.ValidationError as error:
@@ -61,6 +63,11 @@ def _convert_document(document: dict[str, Any]) -> FleetConfig:
             raise InvalidRequestError(
                 f"{_format_key(key, document[key])} is not valid with [[hosts]]: set it per host"
             )
+    if fleet.hosts and "count" in document.get("gateway", ()):
+        raise InvalidRequestError(
+            f"gateway.count = {fleet.gateway.count} is not valid with [[hosts]]: "
+            "set gateway_count per host"
+        )
     servers = tuple(build_server(fleet, keys) for keys in document["servers"])
     return msgspec.structs.replace(fleet, servers=servers)
 

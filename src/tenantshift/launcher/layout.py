@@ -22,7 +22,7 @@ PORT_OFFSETS = {
     ProcessRole.CATALOG: 0,
     ProcessRole.ORCHESTRATOR: 10,
     ProcessRole.APP_SERVER: 30,
-    ProcessRole.PGBOUNCER: 70,
+    ProcessRole.GATEWAY: 70,
     ProcessRole.DB_SERVER: 100,
     ProcessRole.PATRONI_ETCD: 600,
 }
@@ -85,7 +85,7 @@ class Layout:
         }
 
     def list_processes(self, role: ProcessRole, region: str) -> list[ProcessIdentity]:
-        """Return a region's catalog members, orchestrators or app servers."""
+        """Return a region's catalog members, orchestrators, app servers or gateways."""
         if role == ProcessRole.CATALOG and region in self.fleet.etcd.clusters:
             return []
         prefix = role.removesuffix("_server")
@@ -190,4 +190,9 @@ def _get_process_count(scope: FleetConfig | HostConfig, role: ProcessRole) -> in
             if isinstance(scope, FleetConfig)
             else scope.catalog
         )
+    if role == ProcessRole.GATEWAY:
+        if isinstance(scope, FleetConfig):
+            return scope.gateway.count
+        default_count = min(scope.orchestrator_count, 1)
+        return default_count if scope.gateway_count is None else scope.gateway_count
     return scope.orchestrator_count if role == ProcessRole.ORCHESTRATOR else scope.app_server_count

@@ -8,8 +8,9 @@ from tenantshift.dbserver.settings import MAX_WORKER_COUNT, DbServerSettings
 from tenantshift.launcher.etcd import build_etcd_member
 from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.launcher.fleet_file import check_unique_names
+from tenantshift.launcher.gateways import build_gateways
 from tenantshift.launcher.layout import Layout, ProcessIdentity, ProcessSpec
-from tenantshift.launcher.postgres import build_poolers, build_postgres_server
+from tenantshift.launcher.postgres import build_postgres_server
 from tenantshift.launcher.state import ProcessRole
 from tenantshift.orchestrator.core.settings import OrchestratorSettings
 from tenantshift.protocol.types import DriverName
@@ -26,7 +27,7 @@ def build_process_specs(layout: Layout) -> list[ProcessSpec]:
     for server in layout.fleet.servers:
         specs += _SERVER_BUILDERS[server.driver](layout, server)
     for region in layout.fleet.list_regions():
-        specs += build_poolers(layout, region)
+        specs += build_gateways(layout, region)
     check_unique_names("processes", (spec.identity.name for spec in specs))
     return specs
 

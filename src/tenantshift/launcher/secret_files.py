@@ -14,13 +14,13 @@ from tenantshift.launcher.certificates import CertificateAuthority, has_certific
 from tenantshift.launcher.fleet import FleetConfig
 from tenantshift.launcher.state import StateDirectory, write_json_file, write_private_file
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
-from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, SUPERUSER_ROLE
+from tenantshift.protocol.postgres import LEASE_ROLE, OWNER_ROLE, SUPERUSER_ROLE
 from tenantshift.runtime.credentials import Credentials, read_credentials
 from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
 CREDENTIALS_FILE_NAME = "credentials.json"
 HOSTS_DIRECTORY_NAME = "hosts"
-GENERATED_PASSWORD_ROLES = (OWNER_ROLE, SUPERUSER_ROLE, POOLER_ADMIN_ROLE)
+GENERATED_PASSWORD_ROLES = (OWNER_ROLE, SUPERUSER_ROLE, LEASE_ROLE)
 
 
 class TokenKind(StrEnum):

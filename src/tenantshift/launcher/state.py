@@ -24,8 +24,13 @@ class ProcessRole(StrEnum):
     ORCHESTRATOR = "orchestrator"
     DB_SERVER = "db_server"
     APP_SERVER = "app_server"
-    PGBOUNCER = "pgbouncer"
+    GATEWAY = "gateway"
     PATRONI_ETCD = "patroni_etcd"
+
+    @classmethod
+    def _missing_(cls, value: object) -> "ProcessRole | None":
+        """Read the `cluster.json` of a release that ran PgBouncer. The next `up` rewrites it."""
+        return cls.GATEWAY if value == "pgbouncer" else None
 
 
 class ProcessEndpoint(msgspec.Struct, kw_only=True):

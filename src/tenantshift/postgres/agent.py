@@ -24,7 +24,7 @@ from tenantshift.postgres.sql.hosts import (
 )
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError, SqlError
-from tenantshift.postgres.state.pooler_client import PoolerClient
+from tenantshift.postgres.state.gateway_client import GatewayClient
 from tenantshift.postgres.state.settings import AgentSettings
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.protocol import membership
@@ -36,15 +36,16 @@ from tenantshift.protocol.errors import (
     TenantshiftError,
     UnavailableError,
 )
+from tenantshift.protocol.gateways import WatchCopies
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.postgres import (
-    GetDatabaseDirectory,
     GetServerFacts,
     ServerFacts,
 )
 from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import LogPosition
 from tenantshift.replication.control_plane import ControlPlaneClient
+from tenantshift.router.orchestrators import OrchestratorClient
 
 PROBE_INTERVAL_SECONDS = 0.25
 ASSIGNMENT_INTERVAL_SECONDS = 5.0
@@ -81,7 +82,10 @@ class Agent:
             environment.network,
             self._service,
             self._election,
-            PoolerClient(environment, settings.orchestrator_addresses),
+            GatewayClient(
+                environment.network,
+                OrchestratorClient(environment, settings.orchestrator_addresses),
+            ),
             self._control_plane.call,
             get_passwords,
             self._get_connection_parameters,
@@ -176,10 +180,10 @@ class Agent:
     async def _handle_request(self, request: ServerRequest[Any]) -> Any:
         if self._primary is None and (reply := self._election.promotion.find_reply(request)):
             return reply
-        if isinstance(request, GetDatabaseDirectory) and not (
+        if isinstance(request, WatchCopies) and not (
             self._primary or self._election.is_peer_current
         ):
-            # After `NotPrimaryError`, a sidecar may replace its later routes with the peer's.
+            # After `NotPrimaryError`, a gateway may return to the peer's earlier primary.
             raise PrimaryUnreachableError(f"{self._settings.name} reaches no current primary")
         primary = self._require_primary(request)
         if isinstance(request, ApplyBatch):

@@ -34,18 +34,20 @@ from tenantshift.postgres.moves.import_names import restore_original_names
 from tenantshift.postgres.moves.start_check import StartCheck
 from tenantshift.postgres.routing.cancellation import CancellationConfirmer
 from tenantshift.postgres.routing.directory import Directory
+from tenantshift.postgres.routing.gateway_requests import GatewayRequests
 from tenantshift.postgres.schema.relation_oids import FormerOidMonitor
 from tenantshift.postgres.sql.hosts import PrimaryHost
 from tenantshift.postgres.sql.plpgsql import install_plpgsql
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlBusyError
+from tenantshift.postgres.state.gateway_client import GatewayClient
 from tenantshift.postgres.state.ledger_store import LedgerStore
-from tenantshift.postgres.state.pooler_client import PoolerClient
+from tenantshift.postgres.state.pool_modes import PoolModes
 from tenantshift.postgres.state.settings import AgentSettings
 from tenantshift.postgres.state.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.export import ExportContext
 from tenantshift.postgres.transfer.messages import ApplyBatch
-from tenantshift.protocol import poolers, postgres, preflight, role_lookup
+from tenantshift.protocol import gateways, postgres, preflight, role_lookup
 from tenantshift.protocol.cancellation import ConfirmCancellation
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.membership import ServerAssignment
@@ -60,7 +62,7 @@ class AgentContext:
     network: Network
     service: ServerService
     election: Election
-    poolers: PoolerClient
+    gateways: GatewayClient
     request_verdict: RequestVerdict
     get_passwords: Callable[[], Mapping[str, str]]
     get_connection_parameters: Callable[[], dict[str, Any]]
@@ -80,7 +82,7 @@ async def _start_driver(
         service,
         store,
         standbys,
-        ExportContext(server, context.network, context.poolers, settings.max_retained_wal_bytes),
+        ExportContext(server, context.network, context.gateways, settings.max_retained_wal_bytes),
         context.get_passwords,
         context.get_connection_parameters,
     )
@@ -94,12 +96,12 @@ class AgentPrimary:
     ) -> None:
         service = context.service
         self.driver = driver
-        self.directory = Directory(driver, service)
+        self._pool_modes = PoolModes(driver.server, context.settings.default_pool_mode)
+        self.directory = Directory(driver, service, self._pool_modes)
+        self.gateway_requests = GatewayRequests(driver, self.directory, self._pool_modes)
         self.cancellations = CancellationConfirmer(driver.server)
-        self.preflight = Preflight(driver)
-        self.roles = RoleCommands(
-            driver.server, driver.ledger, driver.names, self.directory.shards.invalidate
-        )
+        self.preflight = Preflight(driver, self._pool_modes)
+        self.roles = RoleCommands(driver.server, driver.ledger, driver.names)
         self.absent_roles = driver.lifecycle.roles.absent_roles
         self.resources = ResourceMonitor(
             driver, service.problems, context.get_connection_parameters
@@ -126,6 +128,7 @@ class AgentPrimary:
             await check_primary_is_current(session, host)
         primary = cls(context, await _start_driver(context, server, host), host, incarnation)
         await primary._start_check.check_ledger(context.election)
+        await primary._pool_modes.store_earlier_default()
         async with server.borrow_session() as session:
             await admit_clients(session)
         await primary.driver.undo_freezes()
@@ -173,6 +176,7 @@ class AgentPrimary:
                 resources.monitor_primary,
                 runs_at_start=True,
             ),
+            PeriodicTask("reading pg_hba.conf", 1, self.gateway_requests.rules.refresh_rules),
             PeriodicTask("measuring databases", 1, driver.refresh_usage),
             PeriodicTask("maintaining roles", 1, driver.lifecycle.roles.run_maintenance),
             PeriodicTask("installing plpgsql", 1, partial(install_plpgsql, server)),
@@ -237,18 +241,17 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     postgres.GetConnectionDetails: lambda primary: primary.directory.get_connection_details,
     postgres.GetReleaseName: lambda primary: primary.directory.get_release_name,
     postgres.ListUnmanagedDatabases: lambda primary: primary.directory.list_unmanaged_databases,
-    poolers.ConfirmPrimary: lambda primary: primary.directory.confirmer.confirm_primary,
+    gateways.ConfirmPrimary: lambda primary: primary.directory.confirmer.confirm_primary,
     ConfirmCancellation: lambda primary: primary.cancellations.confirm_cancellation,
-    poolers.GetLeaseDatabase: lambda primary: primary.directory.get_lease_database,
-    poolers.ListIdleBackends: lambda primary: primary.directory.list_idle_backends,
-    poolers.GetBusyBackends: lambda primary: primary.directory.get_busy_backends,
-    poolers.EndIdleBackends: lambda primary: primary.directory.end_idle_backends,
-    poolers.SetPoolMode: lambda primary: primary.directory.set_pool_mode,
-    poolers.GetVerifierHistory: lambda primary: primary.directory.shards.get_verifier_history,
-    poolers.ReplaceVerifier: lambda primary: primary.directory.shards.replace_verifier,
+    gateways.GetLeaseDatabase: lambda primary: primary.directory.get_lease_database,
+    gateways.LocateTenant: lambda primary: primary.gateway_requests.locate_tenant,
+    gateways.WatchCopies: lambda primary: primary.gateway_requests.watch_copies,
+    gateways.FindActiveEpoch: lambda primary: primary.gateway_requests.find_active_epoch,
+    gateways.GetLoginFacts: lambda primary: primary.gateway_requests.get_login_facts,
+    gateways.SetPoolMode: lambda primary: primary.directory.set_pool_mode,
     ProvideAccess: lambda primary: primary.driver.provide_access,
     postgres.GetRoleVerifier: lambda primary: primary.roles.get_verifier,
-    poolers.GetRoleVersion: lambda primary: primary.roles.get_version,
+    gateways.GetRoleVersion: lambda primary: primary.roles.get_version,
     postgres.SetRoleVerifier: lambda primary: primary.roles.set_verifier,
     postgres.UpdateTenantRoles: lambda primary: primary.roles.update_tenant_roles,
     role_lookup.ListAbsentRoles: lambda primary: primary.absent_roles.list_absent_roles,

@@ -272,7 +272,7 @@ class TenantView(View, frozen=True, kw_only=True):
     move_id: str | None = None
     connection_url: str | None = None
     pool_mode: str | None = None
-    single_host_urls: list[str] = []  # one per PgBouncer, for drivers that accept only one host
+    single_host_urls: list[str] = []  # one per gateway, for drivers that accept only one host
     copies: list[LiveCopyView] = []
 
 

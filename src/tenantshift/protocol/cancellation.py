@@ -1,4 +1,4 @@
-"""What PgBouncer's supervisor asks an agent before and after it delivers a cancel request."""
+"""What a gateway asks an agent before and after it delivers a cancel request."""
 
 from tenantshift.protocol.commands import ServerRequest
 

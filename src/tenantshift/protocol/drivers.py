@@ -12,8 +12,8 @@ class DriverTraits(Struct, frozen=True, kw_only=True):
     """The members are this many agents of one database server. None: each has its own disk."""
     has_named_databases: bool
     """A tenant is a database that can be adopted or released, and has an owner and a template."""
-    has_poolers: bool
-    """Clients connect through PgBouncer."""
+    has_gateways: bool
+    """Clients connect through a gateway."""
     is_erased_by_every_conversion: bool
     repairs_tenants_after_rollback: bool
     """The server can lose commits by design, so an old disk quarantines none of its tenants."""
@@ -24,7 +24,7 @@ DRIVERS = {
         default_max_write_pause_ms=1000,
         agent_count=None,
         has_named_databases=False,
-        has_poolers=False,
+        has_gateways=False,
         is_erased_by_every_conversion=True,
         repairs_tenants_after_rollback=False,
     ),
@@ -32,7 +32,7 @@ DRIVERS = {
         default_max_write_pause_ms=5000,
         agent_count=AGENT_COUNT,
         has_named_databases=True,
-        has_poolers=True,
+        has_gateways=True,
         is_erased_by_every_conversion=False,
         repairs_tenants_after_rollback=True,
     ),

@@ -1,6 +1,5 @@
-"""What PostgreSQL agents share with routers, PgBouncer sidecars and orchestrators."""
+"""What PostgreSQL agents share with routers, gateways and orchestrators."""
 
-import zlib
 from collections.abc import Iterable
 from enum import StrEnum
 from typing import Literal, NamedTuple
@@ -16,10 +15,9 @@ OWNER_ROLE = "tenant_owner"
 """Owns the databases that `tenant create` and `tenant seed` make."""
 SUPERUSER_ROLE = "postgres"
 """Of the servers that `up` starts."""
-POOLER_ADMIN_ROLE = "tenantshift_sidecar"
-"""Administers PgBouncer. On a server with standbys it has no privilege, and renews leases."""
-CONSOLE_DATABASE = "pgbouncer"
-AGENT_COUNT = SIDECAR_COUNT = 2
+LEASE_ROLE = "tenantshift_sidecar"
+"""A role without privileges, with which a gateway renews its lease while no agent answers."""
+AGENT_COUNT = 2
 CUTOVER_LOCK_KEY = 0x74656E616E747368
 """An advisory lock. A cutover waits for the transactions that hold it in shared mode."""
 ROUTER_LOCK_KEY = CUTOVER_LOCK_KEY + 1
@@ -37,7 +35,7 @@ A promoted standby commits only once they follow it, and then the old primary wa
 GENERATIONS_PER_TIMELINE = 10**6
 """A ledger's generation has a multiple of this for its timeline and its incarnation."""
 PRIMARY_LEASE_SECONDS = 4
-"""How long PgBouncer can use a confirmation. After a promotion, agents wait this long."""
+"""How long a gateway can use a confirmation. After a promotion, agents wait this long."""
 START_TIME_EXPRESSION = (
     "(SELECT (extract(epoch FROM stats_reset) OPERATOR(pg_catalog.*) 1000000)::pg_catalog.int8 "
     "FROM pg_catalog.pg_stat_get_recovery_prefetch())"
@@ -47,8 +45,6 @@ START_TIME_EXPRESSION = (
 Unlike `pg_postmaster_start_time()`, it also changes in the recovery that follows a backend's crash.
 A reset of these statistics counts as a restart.
 """
-NO_VERIFIER = "none"
-"""In `DatabaseDirectory.verifiers`, a login role without a password."""
 LSN_SEQUENCE = 'public."tenantshift.lsn"'
 """Numbers the data API's writes. No table name of that API contains a dot."""
 LSN_CLOCK = "(extract(epoch FROM statement_timestamp()) * 1000000)::int8"
@@ -69,11 +65,6 @@ def estimate_seeded_footprint(file_count: int, size_bytes: int) -> Footprint:
     return EMPTY_DATABASE + Footprint(
         table_count * ROW_TABLE.file_count, table_count * ROW_TABLE.size_bytes + size_bytes * 4 // 3
     )
-
-
-def get_shard_index(tenant: str, shard_count: int) -> int:
-    """Return the tenant's PgBouncer shard. Connection URLs depend on this function."""
-    return zlib.crc32(tenant.encode()) % shard_count
 
 
 def format_password_key(server: str) -> str:
@@ -107,11 +98,11 @@ class DatabaseLocation(Struct, frozen=True, array_like=True):
     """The latest epoch that changed type OIDs. Clients may have cached the old ones."""
     major_version: int = 0
     timeline: int = 0
-    """PgBouncer needs a lease for this timeline. 0: the server has no standby."""
+    """A gateway needs a lease for this timeline. 0: the server has no standby."""
     start_time: int = 0
-    """Unless 0, PgBouncer opens no connection after `START_TIME_EXPRESSION` has changed."""
+    """Unless 0, a gateway opens no connection after `START_TIME_EXPRESSION` has changed."""
     database_oid: int = 0
-    """Unless 0, PgBouncer uses no other database that gets the name `database`."""
+    """Unless 0, a gateway uses no other database that gets the name `database`."""
 
 
 class OwnedLocation(Struct, frozen=True, tag=True):
@@ -138,20 +129,11 @@ class CreateRowTable(ServerRequest[None], frozen=True):
 
 
 class DatabaseDirectory(Struct, frozen=True):
-    version: bytes
     locations: dict[str, DatabaseLocation]  # of the active copies, by tenant
-    verifiers: dict[str, str]  # password hashes of the login roles that are not superusers
-    used_roles: set[str]  # those that are known to use one of `locations`
-    pool_modes: dict[str, str]  # by tenant, unless it has the default
-    sequence: tuple[int, int]  # higher in a later directory of the server
 
 
-class GetDatabaseDirectory(ServerRequest[DatabaseDirectory | None], frozen=True):
-    """The reply is None if it would still have `known_version`."""
-
-    shard_index: int = 0
-    shard_count: int = 1
-    known_version: bytes = b""
+class GetDatabaseDirectory(ServerRequest[DatabaseDirectory], frozen=True):
+    pass
 
 
 class DatabaseOrigin(Struct, frozen=True):
@@ -164,7 +146,7 @@ class DatabaseOrigin(Struct, frozen=True):
 
 class ConnectionDetails(Struct, frozen=True):
     owner: str
-    pool_mode: str | None  # None: PgBouncer's default
+    pool_mode: str
     origin: DatabaseOrigin | None = None
 
 
@@ -244,7 +226,7 @@ class DatabaseRole(Struct, frozen=True):
 
     @property
     def needs_equal_password(self) -> bool:
-        """PgBouncer knows `OWNER_ROLE`'s password. Standbys depend on a replication role's."""
+        """The gateways know `OWNER_ROLE`'s password. Standbys depend on a replication role's."""
         is_exempt = self.name == OWNER_ROLE or {"SUPERUSER", "REPLICATION"} & {
             *self.attributes.split()
         }
@@ -368,13 +350,3 @@ class SetRoleVerifier(ServerRequest[None], frozen=True):
     role: str
     verifier: str
     expected_version: str
-
-
-class PoolerInstance(Struct, frozen=True):
-    """One PgBouncer process."""
-
-    address: str
-    sidecar_addresses: tuple[str, ...]
-
-
-PoolerShards = tuple[tuple[PoolerInstance, ...], ...]

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, field
 
 from tenantshift.protocol.admin import MAX_BATCH_SIZE, Input, Name, PositiveCount, View
-from tenantshift.protocol.poolers import PoolMode
+from tenantshift.protocol.gateways import PoolMode
 
 Patterns = Annotated[list[Annotated[str, Meta(max_length=256)]], Meta(max_length=MAX_BATCH_SIZE)]
 
@@ -54,9 +54,13 @@ class RoleSyncView(View, frozen=True, kw_only=True):
 
 
 class PoolModeSpec(View, frozen=True, kw_only=True):
-    """With `session`, a client keeps its server connection, and a move disconnects it."""
+    """With `session`, a client keeps its server connection, and a move disconnects it.
+
+    With `end_lock_holders`, a cutover does not wait for the sessions that hold advisory locks.
+    """
 
     pool_mode: PoolMode
+    end_lock_holders: bool = False
 
 
 class DoctorQuery(Input, frozen=True, kw_only=True):
@@ -103,7 +107,7 @@ class FindingView(View, frozen=True, kw_only=True):
 
 
 class DatabaseView(View, frozen=True, kw_only=True):
-    """Where to connect to a tenant without PgBouncer, until its next move."""
+    """Where to connect to a tenant without a gateway, until its next move."""
 
     tenant: str
     epoch: int

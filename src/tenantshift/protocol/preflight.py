@@ -35,7 +35,7 @@ class DatabaseFacts(Struct, frozen=True):
     findings: list[Finding]  # An error makes every move of the database fail.
     required_features: list[str] = []
     requirements: bytes = b""  # for `CheckRequirements` or `CheckUpgrades`
-    disconnection_cause: str | None = None  # why a move ends the connections through PgBouncer
+    disconnection_cause: str | None = None  # why a move ends the connections through a gateway
 
 
 class InspectDatabases(ServerRequest[list[DatabaseFacts]], frozen=True):

@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from msgspec import Struct, field
+from msgspec import Struct
 
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.postgres import DatabaseRole
@@ -34,5 +34,3 @@ class OfferRoles(ServerRequest[None], frozen=True):
     copies: list[CopyId]
     reports: dict[str, list[RoleReport]]  # by role, for each one that was looked up
     unreachable_servers: list[str]
-    pooler_verifiers: list[dict[str, str]] = field(default_factory=list)
-    """Each PgBouncer's hashes by role. They include those of `unreachable_servers`."""

@@ -3,11 +3,8 @@
 import asyncio
 import contextlib
 import ipaddress
-import struct
 
 from tenantshift.protocol.errors import InvalidRequestError
-
-_GSS_ENCRYPTION_REQUEST = struct.pack("!ii", 8, 80877104)
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -29,23 +26,3 @@ async def find_local_address(host: str, port: int, timeout_seconds: float) -> st
     _, writer = await asyncio.wait_for(asyncio.open_connection(host, port), timeout_seconds)
     with contextlib.closing(writer):
         return str(writer.get_extra_info("sockname")[0])
-
-
-async def is_refusing_connections(address: str, timeout_seconds: float) -> bool:
-    """Whether the host answers that nothing listens at `address`. A timeout proves nothing."""
-    try:
-        await find_local_address(*split_address(address), timeout_seconds)
-    except OSError as error:
-        return isinstance(error, ConnectionRefusedError)
-    return False
-
-
-async def is_postgres_answering(address: str, timeout_seconds: float) -> bool:
-    """Whether a PgBouncer or server replies. The kernel of a paused one still accepts clients."""
-    with contextlib.suppress(OSError):
-        async with asyncio.timeout(timeout_seconds):
-            reader, writer = await asyncio.open_connection(*split_address(address))
-            with contextlib.closing(writer):
-                writer.write(_GSS_ENCRYPTION_REQUEST)
-                return bool(await reader.read(1))
-    return False

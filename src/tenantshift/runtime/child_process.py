@@ -1,4 +1,4 @@
-"""Runs PostgreSQL's and PgBouncer's programs, which refuse to run as root."""
+"""Runs PostgreSQL's programs, which refuse to run as root."""
 
 import asyncio
 import contextlib

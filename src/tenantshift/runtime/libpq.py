@@ -1,4 +1,4 @@
-"""What agents, routers and sidecars need beyond psycopg's interface."""
+"""What agents, routers and gateways need beyond psycopg's interface."""
 
 import asyncio
 import contextlib

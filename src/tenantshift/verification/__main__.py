@@ -35,7 +35,7 @@ def exit_with_report(report: Report) -> NoReturn:
 
 def print_results(results: list[FaultResult]) -> None:
     format_row = "{:18} {:17} {:32} {:>12} {:>16} {:>16}".format
-    headings = ("write outage", "PgBouncer outage", "longest response")
+    headings = ("write outage", "gateway outage", "longest response")
     typer.echo(format_row("fault", "role", "process", *headings))
     for result in results:
         seconds = (

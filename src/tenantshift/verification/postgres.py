@@ -1,4 +1,4 @@
-"""Connection strings for the PostgreSQL servers and PgBouncers of a local cluster."""
+"""Connection strings for the PostgreSQL servers and gateways of a local cluster."""
 
 import json
 import re
@@ -33,7 +33,7 @@ class PostgresServers:
         return f"postgresql://postgres:{self._superuser_password}@{hosts}/{database}{query}"
 
     def wait_for_pooled_conninfo(self, tenant: str, **login: str) -> str:
-        """Returns PgBouncer's connection string for `login` or the owner, once it works."""
+        """Returns the gateway's connection string for `login` or the owner, once it works."""
         admin = self.cluster.create_admin_client()
 
         def find_conninfo() -> str | None:
@@ -47,4 +47,4 @@ class PostgresServers:
                 return None
             return conninfo
 
-        return wait_until(find_conninfo, f"PgBouncer routes {tenant=}")
+        return wait_until(find_conninfo, f"the gateway routes {tenant=}")

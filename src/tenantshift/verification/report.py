@@ -43,7 +43,7 @@ class SqlSummary(msgspec.Struct, frozen=True):
 
     def __str__(self) -> str:
         return (
-            f"{self.direct_write_count} direct, {self.pooled_write_count} through PgBouncer, "
+            f"{self.direct_write_count} direct, {self.pooled_write_count} through a gateway, "
             f"whose longest outage was {self.longest_pooled_outage_seconds:.3f} s"
         )
 

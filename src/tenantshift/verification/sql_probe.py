@@ -1,4 +1,4 @@
-"""SQL clients of PostgreSQL tenants: one through PgBouncer and one with a stale direct address.
+"""SQL clients of PostgreSQL tenants: one through a gateway and one with a stale direct address.
 
 They use the data API's tables, so the row check and the final check cover their operations.
 """

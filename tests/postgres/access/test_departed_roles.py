@@ -1,8 +1,5 @@
 """A new tenant's roles get their current passwords on a server that they have left."""
 
-from contextlib import suppress
-
-import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
@@ -16,7 +13,6 @@ from tests.postgres.access.tenants import (
     wait_for_disabled_owner,
 )
 from tests.postgres.support.connections import connect_to_tenant, create_postgres_cluster
-from tests.postgres.support.poolers import list_sidecars
 
 REMOVAL_STATEMENT = "ALTER ROLE {0} RENAME TO {0}_old"  # A schema template prevents DROP ROLE.
 VERIFIER_QUERY = "SELECT rolpassword FROM pg_authid WHERE rolname = '{0}'"
@@ -159,41 +155,17 @@ def test_stored_password_is_not_used_while_the_tenants_server_is_down(create_clu
     assert can_log_in(tenant, SOURCE, "{0}", "second", f"{tenant.name}_new")
 
 
-def create_tenant_during_outage(create_cluster, has_sidecars=True):
-    """Return the tenant on TARGET, whose agents are down, and its owner's hash there."""
-    cluster = create_postgres_cluster(
-        create_cluster, app_server_count=0, orchestrator_count=1, pgbouncer={"shard_count": 1}
-    )
+def test_tenant_that_is_created_while_another_server_is_down_accepts_logins(create_cluster):
+    """The two servers then have different hashes of one password."""
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, orchestrator_count=1)
     tenant = AdoptedTenant(cluster, TARGET)
     store_password_on_agents(cluster, tenant.owner, "first")
-    expected = tenant.execute(TARGET, VERIFIER_QUERY)
     for index in range(2):
         cluster.get_process(f"{TARGET}-{index}").kill()
-    for sidecar in [] if has_sidecars else list_sidecars(cluster):
-        sidecar.kill()
-
     add_tenant(tenant, "create").check_returncode()
-    return tenant, expected
+    cluster.start()
 
-
-def test_creation_while_another_server_is_down_makes_no_second_hash(create_cluster):
-    tenant, expected = create_tenant_during_outage(create_cluster)
-    assert tenant.execute(SOURCE, VERIFIER_QUERY) == expected
-
-
-def test_second_hash_of_a_stored_password_is_replaced(create_cluster):
-    tenant, expected = create_tenant_during_outage(create_cluster, has_sidecars=False)
-    assert tenant.execute(SOURCE, VERIFIER_QUERY) != expected
-    tenant.cluster.start()
-
-    def can_both_log_in():  # One can fail after its connection, while the hashes differ.
-        with suppress(psycopg.OperationalError):
-            assert_pooled_logins(tenant.cluster, tenant.owner, "first")
-            return True
-
-    wait_until(can_both_log_in, "both tenants accept the password")
-    for server in (SOURCE, TARGET):
-        assert tenant.execute(server, VERIFIER_QUERY) == expected
+    assert_pooled_logins(cluster, tenant.owner, "first")
 
 
 def test_owner_gets_its_password_after_a_rebuild_that_keeps_the_data(create_cluster):

@@ -1,4 +1,4 @@
-"""The target must admit the logins from PgBouncer that the source admits."""
+"""The target must admit the logins from the gateway that the source admits."""
 
 import contextlib
 from pathlib import Path
@@ -46,10 +46,10 @@ def prepend_hba_rules(tenant, server, rules, is_loaded=True):
         ('host all "+{0}" all md5', False),
         ("host all {0} localhost reject\nhost all {0} all md5", False),
         ('host "all" {0} all reject\nhost "{0}" "{0}" all md5', True),
-        ("host all {0} all password", False),  # PgBouncer has only the SCRAM hash.
+        ("host all {0} all password", False),  # The gateway has only the SCRAM hash.
     ],
 )
-def test_pg_hba_must_admit_the_final_name_from_pgbouncer(tenant, rule, is_admitted):
+def test_pg_hba_must_admit_the_final_name_from_gateway(tenant, rule, is_admitted):
     with prepend_hba_rules(tenant, TARGET, rule + "\nhost all {0} all reject"):
         if is_admitted:
             tenant.move()

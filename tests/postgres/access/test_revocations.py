@@ -6,7 +6,7 @@ import json
 import pytest
 
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.poolers import GetRoleVersion
+from tenantshift.protocol.gateways import GetRoleVersion
 from tenantshift.protocol.postgres import GetRoleVerifier, SetRoleVerifier
 from tenantshift.runtime.credentials import read_credentials
 from tenantshift.runtime.rpc import TcpNetwork
@@ -22,7 +22,7 @@ from tests.postgres.access.tenants import (
     wait_for_disabled_owner,
 )
 from tests.postgres.support.connections import connect_to_server, create_postgres_cluster
-from tests.postgres.support.poolers import wait_for_problem
+from tests.postgres.support.gateways import wait_for_problem
 
 
 def create_tenant(cluster, name, owner):

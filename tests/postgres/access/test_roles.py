@@ -20,7 +20,7 @@ def list_role_findings(cluster, role):
     return [
         finding
         for finding in findings
-        if role in finding["problem"] and finding["server"] != "PgBouncer"
+        if role in finding["problem"] and finding["server"] != "gateway"
     ]
 
 

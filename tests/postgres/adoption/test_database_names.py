@@ -18,7 +18,6 @@ from tests.postgres.support.connections import (
     list_databases,
     open_library_client,
 )
-from tests.postgres.support.poolers import list_sidecars
 from tests.postgres.support.standby_agent import stop_standby_agent
 
 
@@ -69,13 +68,13 @@ def test_policy_on_current_database_shows_the_same_rows_after_moves(cluster, ten
 
 
 def test_stale_route_reaches_no_other_database_of_the_same_name(cluster, tenant):
-    """The sidecars are paused, so PgBouncer keeps the route to the renamed database."""
+    """The agents are paused, so the gateway keeps the route to the renamed database."""
     connect_to_tenant(cluster, tenant).close()
     url = cluster.get_tenants()[tenant]["connection_url"]
     renamed = f'"{tenant}.renamed"'
     with contextlib.ExitStack() as cleanup:
-        for sidecar in list_sidecars(cluster):
-            cleanup.enter_context(sidecar.keep_paused())
+        for name in ("db-0-0", "db-0-1"):
+            cleanup.enter_context(cluster.get_process(name).keep_paused())
         execute_on_server(
             cluster,
             "db-0",
@@ -87,7 +86,7 @@ def test_stale_route_reaches_no_other_database_of_the_same_name(cluster, tenant)
         with (
             contextlib.suppress(psycopg.OperationalError),
             psycopg.connect(
-                url, password=get_password(cluster), autocommit=True, connect_timeout=2
+                url, password=get_password(cluster), autocommit=True, connect_timeout=6
             ) as connection,
         ):
             assert execute_with_timeout(connection, "SELECT true", 2) is None

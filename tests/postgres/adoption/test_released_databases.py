@@ -16,7 +16,7 @@ from tests.postgres.support.connections import (
     get_password,
     open_library_client,
 )
-from tests.postgres.support.poolers import list_sidecars, pause_processes
+from tests.postgres.support.gateways import GATEWAY
 
 INSERT = "INSERT INTO note VALUES (1) RETURNING id"
 
@@ -50,15 +50,14 @@ def test_app_server_with_a_stale_route_uses_the_new_tenant(cluster, tenant):
         assert fetch_value(connection, query) == expected_lsns
 
 
-def test_pgbouncer_with_paused_sidecars_cannot_use_the_released_database(cluster, tenant):
+def test_gateway_that_was_paused_cannot_use_the_released_database(cluster, tenant):
     url = cluster.get_tenants()[tenant]["connection_url"]
-    with (
-        contextlib.closing(connect_to_tenant(cluster, tenant)) as client,
-        pause_processes([sidecar.find_process() for sidecar in list_sidecars(cluster)]),
-    ):
+    with contextlib.closing(connect_to_tenant(cluster, tenant)) as client:
         client.execute("SELECT pg_advisory_unlock_all()")
-        cluster.run_json("tenant", "release", tenant)
-        assert execute_with_timeout(client, INSERT, 2) is None
+        with cluster.get_process(GATEWAY).keep_paused():
+            cluster.run_json("tenant", "release", tenant)
+            client.pgconn.send_query(INSERT.encode())  # The gateway finds it when it resumes.
+        assert client.pgconn.get_result().status == psycopg.pq.ExecStatus.FATAL_ERROR
         with contextlib.suppress(psycopg.OperationalError):
             parameters = {"password": get_password(cluster), "connect_timeout": 2}
             with contextlib.closing(psycopg.connect(url, autocommit=True, **parameters)) as other:

@@ -26,7 +26,7 @@ def cluster(create_shared_cluster):
         server_count=1,
         app_server_count=0,
         orchestrator_count=1,
-        pgbouncer={"instance_count": 2},
+        gateway={"count": 2},
     )
 
 

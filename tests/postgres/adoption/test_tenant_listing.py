@@ -5,7 +5,7 @@ from tests.postgres.support.connections import (
     create_postgres_cluster,
     fetch_value,
 )
-from tests.postgres.support.poolers import pause_processes
+from tests.postgres.support.gateways import pause_processes
 
 
 def test_tenant_is_listed_while_its_agents_are_paused(create_cluster):

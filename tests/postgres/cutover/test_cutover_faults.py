@@ -26,6 +26,7 @@ from tests.postgres.support.cutover_steps import (
     list_cases,
     pause_move_at,
 )
+from tests.postgres.support.gateways import GATEWAY
 from tests.postgres.support.writers import (
     Write,
     check_writers,
@@ -33,12 +34,12 @@ from tests.postgres.support.writers import (
     list_forfeited_writes,
 )
 
-REDUNDANT_FAULT_TARGETS = ["source-agent", "target-agent", "sidecar"]
+REDUNDANT_FAULT_TARGETS = ["source-agent", "target-agent"]
 FAULT_TARGETS = [
     *REDUNDANT_FAULT_TARGETS,
     "source-postgres",
     "target-postgres",
-    "pgbouncer",
+    "gateway",
     "orchestrators",
 ]
 
@@ -64,7 +65,7 @@ def find_fault_targets(cluster, fault_target):
         return [cluster.get_primary(SERVERS[side])]
     if kind == "postgres":
         return [get_primary_instance(cluster, SERVERS[side])]
-    return [cluster.get_process("pgbouncer-default-0-0" + "-sidecar-0" * (kind == "sidecar"))]
+    return [cluster.get_process(GATEWAY)]
 
 
 def inject_fault(cluster, tenant, step, fault_targets, action, repairs):

@@ -21,7 +21,6 @@ from tests.postgres.differential.database import (
     run_transaction,
 )
 from tests.postgres.differential.scenario import Scenario
-from tests.postgres.support.reconnection import reconnect_after_cutover
 
 SOURCE, TARGET, REFERENCE = "source", "target", "reference"
 WRITER_COUNT = 2
@@ -39,7 +38,7 @@ def build_fleet(source_version, target_version):
         "rebalancer": {"enabled": False},
         "orchestrator_count": 1,
         "app_server_count": 1,
-        "pgbouncer": {"shard_count": 1, "instance_count": 1},
+        "gateway": {"default_pool_mode": "transaction"},
     }
 
 
@@ -84,7 +83,7 @@ class _FeatureWriter:
             return function(self._connection)
         except psycopg.OperationalError:
             self.reconnection_count += 1
-            self._connection = reconnect_after_cutover(self._database.connect_as)
+            self._connection = self._database.connect_as()
             self._type_oids = None
             return function(self._connection)
 
@@ -154,7 +153,7 @@ class DifferentialFleet:
             with contextlib.suppress(psycopg.OperationalError):
                 return url and tenant.connect_as().close() is None
 
-        wait_until(is_routed, f"PgBouncer routes {scenario.tenant}")
+        wait_until(is_routed, f"the gateway routes {scenario.tenant}")
         tenant.observe_roles()  # A role with access through PUBLIC is known only by its logins.
 
     def _run_move(self, scenario):

@@ -75,7 +75,7 @@ def list_type_oids(connection):
 
 
 class ScenarioDatabase:
-    """`client_conninfo` is where the scenario's roles log in: the server, or later PgBouncer."""
+    """`client_conninfo` is where the scenario's roles log in: the server, or later the gateway."""
 
     def __init__(self, scenario, superuser_conninfo):
         self._scenario = scenario

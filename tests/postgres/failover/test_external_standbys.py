@@ -210,7 +210,7 @@ def test_flipped_wal_bit_is_found_after_the_primary_has_passed_the_standby(
     insert_replicated_row(primary, standby, "")
 
 
-def test_pgbouncer_does_not_use_a_restarted_primary_before_an_agent_has(cluster, instances):
+def test_gateway_does_not_use_a_restarted_primary_before_an_agent_has(cluster, instances):
     primary, standby = instances
     with connect_to_tenant(cluster, TENANT) as pooled:
         insert_replicated_row(primary, standby, "<marker>")
@@ -225,7 +225,7 @@ def test_pgbouncer_does_not_use_a_restarted_primary_before_an_agent_has(cluster,
         assert execute_with_timeout(pooled, COUNT_QUERY, timeout_seconds=5) is None
 
 
-def test_pgbouncer_does_not_use_a_primary_after_the_crash_of_a_backend(cluster, instances):
+def test_gateway_does_not_use_a_primary_after_the_crash_of_a_backend(cluster, instances):
     """The lease remains valid, because the supervisor renews it without the agents."""
     primary, standby = instances
     with connect_to_tenant(cluster, TENANT) as pooled:
@@ -241,7 +241,7 @@ def test_pgbouncer_does_not_use_a_primary_after_the_crash_of_a_backend(cluster, 
     assert_primary_serves_nobody(cluster, primary, standby)
 
 
-def test_pgbouncer_serves_after_a_backend_crash_and_a_reset_of_statistics(cluster, instances):
+def test_gateway_serves_after_a_backend_crash_and_a_reset_of_statistics(cluster, instances):
     def count_pooled_rows():
         with contextlib.suppress(psycopg.Error), connect_to_url(url, password=password) as pooled:
             return execute_with_timeout(pooled, COUNT_QUERY, timeout_seconds=5)
@@ -250,12 +250,12 @@ def test_pgbouncer_serves_after_a_backend_crash_and_a_reset_of_statistics(cluste
     url, password = cluster.get_tenants()[TENANT]["connection_url"], get_password(cluster)
     insert_replicated_row(primary, standby, "")
     primary.crash_backend()
-    wait_until(count_pooled_rows, "PgBouncer serves after the crash")
+    wait_until(count_pooled_rows, "the gateway serves after the crash")
     with primary.connect() as connection:
         connection.execute("SELECT pg_stat_reset_shared('recovery_prefetch')")
         query = "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = %s"
         connection.execute(query, [TENANT])
-    assert wait_until(count_pooled_rows, "PgBouncer serves after the reset") == 1
+    assert wait_until(count_pooled_rows, "the gateway serves after the reset") == 1
 
 
 def test_intact_primary_serves_after_a_crash_with_or_without_its_standby(cluster, instances):

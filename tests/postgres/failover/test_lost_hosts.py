@@ -9,11 +9,10 @@ import pytest
 from tenantshift.runtime.libpq import abort_connection
 from tenantshift.verification.polling import wait_until
 from tests.postgres.failover.test_partitions import (
-    POOLER,
     network_namespace,  # noqa: F401
     partition_processes,
 )
-from tests.postgres.pgbouncer.test_superseded_routes import start_with_packet_filter
+from tests.postgres.gateway.test_superseded_routes import start_with_packet_filter
 from tests.postgres.support.connections import (
     connect_to_server,
     connect_to_tenant,
@@ -22,7 +21,7 @@ from tests.postgres.support.connections import (
     open_library_client,
     promote_standby,
 )
-from tests.postgres.support.poolers import pause_processes
+from tests.postgres.support.gateways import GATEWAY, pause_processes
 from tests.postgres.support.replicated_server import create_server, create_tenant, get_instances
 from tests.support.mounts import mount_file_system, run_program
 
@@ -32,11 +31,11 @@ TIMEOUT_SECONDS = 120
 pytestmark = pytest.mark.usefixtures("network_namespace")
 
 
-def test_locks_of_a_lost_pgbouncer_host_are_released(create_cluster):
+def test_locks_of_a_lost_gateway_host_are_released(create_cluster):
     """A client that only stops reading keeps its transaction."""
     cluster = create_server(create_cluster, 1)
     packet_filter = start_with_packet_filter(cluster)
-    tenant, pooler = create_tenant(cluster), cluster.get_process(POOLER)
+    tenant, gateway = create_tenant(cluster), cluster.get_process(GATEWAY)
     with (
         contextlib.closing(connect_to_tenant(cluster, tenant)) as pooled,
         contextlib.closing(connect_to_server(cluster, "db-0", tenant)) as reader,
@@ -49,7 +48,7 @@ def test_locks_of_a_lost_pgbouncer_host_are_released(create_cluster):
         query = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
         wait_until(lambda: fetch_value(direct, query), "the statement waits")
 
-        with partition_processes(packet_filter, [pooler], get_instances(cluster)):
+        with partition_processes(packet_filter, [gateway], get_instances(cluster)):
             direct.execute("SELECT pg_advisory_unlock(1)")
 
             query = "SELECT pg_try_advisory_lock(1)"

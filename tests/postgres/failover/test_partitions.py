@@ -1,4 +1,4 @@
-"""Partitions PostgreSQL, PgBouncer and their agents and sidecars. Requires root.
+"""Partitions PostgreSQL, its agents and the gateway. Requires root.
 
 The default run covers each partition at one step of a cutover. `-m extended` runs every step.
 """
@@ -30,7 +30,6 @@ from tests.postgres.support.connections import (
     get_primary_instance,
     get_sql_ports,
     list_instances,
-    list_pooler_routes,
     open_library_client,
     promote_standby,
     wait_for_standbys,
@@ -44,24 +43,27 @@ from tests.postgres.support.cutover_steps import (
     list_cases,
     pause_move_at,
 )
-from tests.postgres.support.poolers import get_pooler_address, pause_processes, wait_for_problem
+from tests.postgres.support.gateways import (
+    GATEWAY,
+    get_gateway_address,
+    wait_for_problem,
+)
 from tests.postgres.support.writers import check_writers
 
 CLONE_NEWNET = 0x4000_0000
-POOLER = "pgbouncer-default-0-0"
 MARKER_QUERY = """SELECT value FROM "load-0" WHERE key = 'marker'"""
 PARTITIONS = [
     ("source-primary", "all", "both"),
     ("source-primary", "source-standbys", "both"),
     ("target-primary", "target-standbys", "inbound"),
     ("target-primary", "all", "outbound"),
-    ("pgbouncer", "all", "both"),
-    ("pgbouncer", "target-primary", "inbound"),
+    ("gateway", "all", "both"),
+    ("gateway", "target-primary", "inbound"),
     ("source-primary", "source-agent", "outbound"),
-    ("sidecars", "source-agent", "both"),
+    ("gateway", "source-agent", "both"),
     ("target-primary", "all", "both"),
     ("source-primary", "all", "inbound"),
-    ("pgbouncer", "source-primary", "outbound"),
+    ("gateway", "source-primary", "outbound"),
 ]
 
 
@@ -110,9 +112,7 @@ def start_processes(cluster, packet_filter):
 def find_processes(cluster, name):
     side, _, kind = name.rpartition("-")
     if not side:
-        prefix = {"all": "", "pgbouncer": POOLER, "sidecars": f"{POOLER}-"}[kind]
-        processes = [p for p in cluster.get_processes() if p.name.startswith(prefix)]
-        return [cluster.get_process(POOLER)] if kind == "pgbouncer" else processes
+        return cluster.get_processes() if kind == "all" else [cluster.get_process(GATEWAY)]
     agent = cluster.get_primary(SERVERS[side])
     primary = get_primary_instance(cluster, SERVERS[side])
     standbys = [item for item in list_instances(cluster, SERVERS[side]) if item != primary]
@@ -134,9 +134,13 @@ def partition_processes(packet_filter, isolated, others, direction="both"):
 
 def wait_for_route(cluster, tenant, instance):
     (port,) = get_sql_ports(cluster, instance.name).values()
-    wait_until(
-        lambda: list_pooler_routes(cluster)[tenant]["port"] == port, f"PgBouncer uses {instance}"
-    )
+    url = f"postgresql://tenant_owner@{get_gateway_address(cluster)}/{tenant}"
+
+    def is_routed():
+        with contextlib.closing(connect_to_url(url, password=get_password(cluster))) as connection:
+            return execute_with_timeout(connection, "SELECT inet_server_port()", 3) == port
+
+    wait_until(is_routed, f"the gateway uses {instance}")
 
 
 @pytest.mark.parametrize(("step", "isolated", "others", "direction"), list_cases(PARTITIONS))
@@ -209,8 +213,8 @@ def test_clients_never_return_to_a_superseded_primary_that_still_runs(
     api, row = cluster.get_data_api(), (tenant, "load-0", "marker")
     cluster.wait_for_write(tenant, "db-0")
     wait_for_route(cluster, tenant, old_primary)
-    clients = [*cluster.get_processes("app_server"), cluster.get_process(POOLER)]
-    isolated = [old_primary, cluster.get_process(f"{POOLER}-sidecar-0")]
+    clients = [*cluster.get_processes("app_server"), cluster.get_process(GATEWAY)]
+    isolated = [old_primary]
     if is_agent_isolated:
         isolated.append(agent)
     others = [process for process in cluster.get_processes() if process not in clients]
@@ -287,12 +291,12 @@ async def test_superseded_primary_answers_no_client_that_has_not_heard_of_the_pr
         with ThreadPoolExecutor(len(requests)) as executor:
             responses = {name: executor.submit(request) for name, request in requests.items()}
             results = {
-                "PgBouncer": execute_with_timeout(pooled, MARKER_QUERY, timeout_seconds=3),
+                "gateway": execute_with_timeout(pooled, MARKER_QUERY, timeout_seconds=3),
                 "library": await read_through_library(client, tenant),
                 **{name: response.result().status for name, response in responses.items()},
             }
 
-    assert results == {"PgBouncer": None, "library": None, **dict.fromkeys(requests, 503)}
+    assert results == {"gateway": None, "library": None, **dict.fromkeys(requests, 503)}
     await asyncio.to_thread(
         wait_until, lambda: requests["updated row"]().body == b"new", "the new primary is used"
     )
@@ -347,21 +351,18 @@ async def test_block_that_has_read_a_superseded_primary_fails(cluster, packet_fi
             await block.aclose()
 
 
-def test_pgbouncer_cannot_use_a_lease_from_before_the_promotion(cluster, packet_filter, tenant):
-    """Only PgBouncer itself runs: its sidecars are killed, and its other processes paused."""
-    old_primary, pooler = get_primary_instance(cluster, "db-0"), cluster.get_process(POOLER)
-    others = [process for process in cluster.get_processes() if process != pooler]
+def test_gateway_cannot_use_a_lease_from_before_the_promotion(cluster, packet_filter, tenant):
+    """The gateway reaches only the old primary, so it cannot hear of the promotion."""
+    old_primary, gateway = get_primary_instance(cluster, "db-0"), cluster.get_process(GATEWAY)
+    others = [process for process in cluster.get_processes() if process != gateway]
     api, row = cluster.get_data_api(), (tenant, "load-0", "marker")
     wait_until(lambda: api.put_row(*row, b"old").status == 204, "the old primary commits")
 
     with contextlib.ExitStack() as cleanup:
         pooled = cleanup.enter_context(connect_to_tenant(cluster, tenant))
-        for sidecar in find_processes(cluster, "sidecars"):
-            sidecar.kill()
-        cleanup.callback(pooler.kill)
+        cleanup.callback(gateway.kill)
         assert fetch_value(pooled, MARKER_QUERY) == b"old"
-        cleanup.enter_context(pause_processes(pooler.list_process_tree()[:-1]))
-        cleanup.enter_context(partition_processes(packet_filter, [old_primary], others))
+        cleanup.enter_context(partition_processes(packet_filter, [old_primary, gateway], others))
         cleanup.callback(old_primary.kill)
         promote_standby(cluster, old_primary)
         wait_until(lambda: api.put_row(*row, b"new").status == 204, "the new primary commits")
@@ -369,10 +370,10 @@ def test_pgbouncer_cannot_use_a_lease_from_before_the_promotion(cluster, packet_
         assert execute_with_timeout(pooled, MARKER_QUERY, timeout_seconds=3) is None
 
 
-def test_cutover_waits_while_the_sidecars_cannot_reach_the_target(cluster, packet_filter, tenant):
+def test_cutover_waits_while_the_gateway_cannot_reach_the_target(cluster, packet_filter, tenant):
     agents = [cluster.get_process(f"db-1-{index}") for index in range(2)]
     with connect_to_tenant(cluster, tenant) as connection:
-        with partition_processes(packet_filter, find_processes(cluster, "sidecars"), agents):
+        with partition_processes(packet_filter, find_processes(cluster, "gateway"), agents):
             operation_id = cluster.start_operation("move", tenant, "--to=db-1")
             wait_until(
                 lambda: "cannot reach db-1" in cluster.run_command("status").stdout, "it waits"
@@ -382,9 +383,9 @@ def test_cutover_waits_while_the_sidecars_cannot_reach_the_target(cluster, packe
         assert fetch_value(connection, "SELECT 1") == 1
 
 
-def test_query_that_pgbouncer_sends_to_an_unreachable_primary_fails(cluster, packet_filter, tenant):
+def test_query_that_gateway_sends_to_an_unreachable_primary_fails(cluster, packet_filter, tenant):
     """Keepalives do not apply to unacknowledged data, which Linux retransmits for 15 minutes."""
-    sides = find_processes(cluster, "pgbouncer"), find_processes(cluster, "source-primary")
+    sides = find_processes(cluster, "gateway"), find_processes(cluster, "source-primary")
     with connect_to_tenant(cluster, tenant) as connection, ThreadPoolExecutor() as executor:
         connection.execute("BEGIN")
         with partition_processes(packet_filter, *sides):
@@ -394,9 +395,9 @@ def test_query_that_pgbouncer_sends_to_an_unreachable_primary_fails(cluster, pac
 
 @pytest.mark.extended
 @pytest.mark.xfail(reason="silent-pgbouncer: no route arrives", raises=psycopg.OperationalError)
-def test_pgbouncer_without_the_control_plane_serves_a_moved_tenant(cluster, packet_filter, tenant):
+def test_gateway_without_the_control_plane_serves_a_moved_tenant(cluster, packet_filter, tenant):
     wait_for_route(cluster, tenant, get_primary_instance(cluster, "db-0"))
-    host = find_processes(cluster, "pgbouncer") + find_processes(cluster, "sidecars")
+    host = find_processes(cluster, "gateway")
     control_plane = [p for p in cluster.get_processes() if "-postgres-" not in p.name]
     with (
         contextlib.closing(connect_to_tenant(cluster, tenant)) as connection,
@@ -409,15 +410,16 @@ def test_pgbouncer_without_the_control_plane_serves_a_moved_tenant(cluster, pack
         connection.execute("SELECT 1")
 
 
-def test_status_names_a_pgbouncer_that_reaches_the_agents_but_not_the_primary(
+def test_status_names_a_gateway_that_reaches_the_agents_but_not_the_primary(
     cluster, packet_filter, tenant
 ):
     """partition-6"""
-    kind, client = "pgbouncer_server_unreachable", cluster.create_admin_client()
-    sides = find_processes(cluster, "pgbouncer"), find_processes(cluster, "source-primary")
+    kind, client = "gateway_server_unreachable", cluster.create_admin_client()
+    connect_to_tenant(cluster, tenant).close()
+    sides = find_processes(cluster, "gateway"), find_processes(cluster, "source-primary")
     with partition_processes(packet_filter, *sides):
         problem = wait_for_problem(cluster, kind)
-    assert (problem["subject"], problem["server"]) == (get_pooler_address(cluster), "db-0")
+    assert (problem["subject"], problem["server"]) == (get_gateway_address(cluster), "db-0")
     wait_until(
         lambda: (
             kind not in {p["kind"] for p in client.send_request("GET", "/v1/region")["problems"]}
@@ -426,16 +428,12 @@ def test_status_names_a_pgbouncer_that_reaches_the_agents_but_not_the_primary(
     )
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(reason="partition-6: its clients wait", raises=AssertionError)
-def test_pgbouncer_that_cannot_reach_the_primary_refuses_logins(cluster, packet_filter, tenant):
+def test_gateway_that_cannot_reach_the_primary_refuses_logins(cluster, packet_filter, tenant):
     """After a successful login, libpq tries no other host of its URL."""
     url = cluster.get_tenants()[tenant]["connection_url"]
     connect_to_tenant(cluster, tenant).close()
-    sides = find_processes(cluster, "pgbouncer"), find_processes(cluster, "source-primary")
+    sides = find_processes(cluster, "gateway"), find_processes(cluster, "source-primary")
     with partition_processes(packet_filter, *sides):
-        wait_for_problem(cluster, "pgbouncer_server_unreachable")
-        with contextlib.suppress(psycopg.OperationalError):
-            client = psycopg.connect(url, password=get_password(cluster), connect_timeout=5)
-            with contextlib.closing(client):
-                assert execute_with_timeout(client, "SELECT 1", 10) == 1
+        wait_for_problem(cluster, "gateway_server_unreachable")
+        with pytest.raises(psycopg.OperationalError, match="cannot connect to db-0"):
+            psycopg.connect(url, password=get_password(cluster), connect_timeout=5)

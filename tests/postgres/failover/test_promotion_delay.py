@@ -1,4 +1,4 @@
-"""Another tool promotes a standby while PgBouncer still has a lease on the old primary."""
+"""Another tool promotes a standby while the gateway still has a lease on the old primary."""
 
 import contextlib
 import re
@@ -35,7 +35,7 @@ def test_command_without_a_sufficient_delay_gets_one(command):
     assert has_promotion_delay(add_promotion_delay(command))
 
 
-def test_pgbouncer_reads_no_old_data_after_a_direct_write_to_the_promoted_standby(create_cluster):
+def test_gateway_reads_no_old_data_after_a_direct_write_to_the_promoted_standby(create_cluster):
     with run_external_server() as (primary, standby):
         change_setting(primary, "synchronous_standby_names", "*")
         change_setting(standby, "recovery_end_command", "touch ../promoted")
@@ -86,6 +86,6 @@ def test_patroni_keeps_the_delay_and_no_lease_is_granted_while_it_overrides_that
     (command,) = re.findall("`patronictl (.*?)`", next_step)
     run_patronictl(new_primary, *shlex.split(command), "--force")
 
-    wait_until(is_pooled_query_answered, "PgBouncer has a lease again")
+    wait_until(is_pooled_query_answered, "the gateway has a lease again")
     with connect_to_instance(cluster, old_primary) as connection:
         assert fetch_value(connection, SHOW_COMMAND) == "sleep 4; pwd"

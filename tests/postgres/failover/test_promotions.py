@@ -51,12 +51,11 @@ def get_standby(cluster):
     return standby
 
 
-def test_pgbouncer_with_an_old_route_does_not_read_from_a_demoted_primary(cluster, tenant):
+def test_gateway_with_an_old_route_does_not_read_from_a_demoted_primary(cluster, tenant):
     old_primary = get_primary_instance(cluster, "db-0")
     with connect_to_tenant(cluster, tenant) as connection:
-        for process in cluster.get_processes("pgbouncer"):
-            if "sidecar" in process.name:
-                process.kill()
+        for name in ("db-0-0", "db-0-1"):  # Only the agents report a new primary.
+            cluster.get_process(name).kill()
         old_primary.kill()
         promote_standby(cluster, old_primary)
         old_primary.start()

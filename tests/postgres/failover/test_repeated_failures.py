@@ -18,6 +18,7 @@ from tests.postgres.support.connections import (
     promote_standby,
     wait_for_standbys,
 )
+from tests.postgres.support.gateways import pause_processes
 from tests.postgres.support.patroni import (
     build_etcd_key,
     expire_leader_lock,
@@ -25,7 +26,6 @@ from tests.postgres.support.patroni import (
     find_postmaster,
     send_etcd_request,
 )
-from tests.postgres.support.poolers import pause_processes
 from tests.postgres.support.replicated_server import (
     assert_instances_have_rows,
     crash_instances,

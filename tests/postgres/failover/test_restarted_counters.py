@@ -22,7 +22,7 @@ REINSTALL = [str(DEFAULT_EXECUTABLE), "server", "reinstall", f"--postgres-versio
 
 
 @pytest.mark.parametrize("counter", ["epoch", "generation"])
-def test_pgbouncer_serves_a_tenant_of_restored_servers(create_cluster, counter):
+def test_gateway_serves_a_tenant_of_restored_servers(create_cluster, counter):
     def read_note():
         with (
             contextlib.suppress(psycopg.OperationalError),
@@ -45,7 +45,7 @@ def test_pgbouncer_serves_a_tenant_of_restored_servers(create_cluster, counter):
         for _ in range(3):
             cluster.run_json("down")
             cluster.start()
-    wait_until(read_note, "PgBouncer has the latest route")
+    wait_until(read_note, "the gateway has the latest route")
     cluster.run_json("down")
 
     for instance, backup in backups.items():
@@ -53,14 +53,14 @@ def test_pgbouncer_serves_a_tenant_of_restored_servers(create_cluster, counter):
     cluster.get_process("catalog-default-0").wipe_disk()
     cluster.start()
 
-    wait_until(read_note, "PgBouncer serves the restored copy", 60)
+    wait_until(read_note, "the gateway serves the restored copy", 60)
     cluster.run_json("region", "resume")
     cluster.run_json("move", tenant, "--to=db-1")
     with connect_to_tenant(cluster, tenant) as connection:
         assert fetch_value(connection, "TABLE note") == "before"
 
 
-def test_pgbouncer_follows_passwords_after_a_generation_has_recurred(create_cluster):
+def test_gateway_follows_passwords_after_a_generation_has_recurred(create_cluster):
     def change_password(password):
         tenant.execute("db-0", f"ALTER ROLE {{0}} PASSWORD '{password}'")
         tenant.assert_can_read(password=password)

@@ -122,8 +122,8 @@ def test_standby_that_is_promoted_without_the_handoff_stays_frozen_until_the_tar
         standby.kill()
         for orchestrator in cluster.get_processes("orchestrator"):
             orchestrator.kill()
-        if not is_target_activated:  # PgBouncer would deliver the token later.
-            for process in (*target_agents, cluster.get_process("pgbouncer-default-0-0")):
+        if not is_target_activated:  # The gateway would deliver the token later.
+            for process in (*target_agents, cluster.get_process("gateway-default-0")):
                 process.kill()
     server = "db-1" if is_target_activated else "db-0"
     name = tenant if is_target_activated else f"{tenant}.1.old"

@@ -17,7 +17,7 @@ from tests.postgres.support.connections import (
     get_standby_agent,
     wait_for_problem,
 )
-from tests.postgres.support.poolers import pause_processes
+from tests.postgres.support.gateways import pause_processes
 from tests.postgres.support.replicated_server import (
     assert_instances_have_rows,
     create_server,

@@ -8,13 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from tenantshift.pgbouncer.instance.program import find_pgbouncer
 from tenantshift.postgres.instance.data_files import DataFiles
-from tenantshift.verification.polling import wait_until
 from tests.postgres.instance import test_torn_wal
 from tests.postgres.operations.test_reinstallation import create_unlogged_row
-from tests.postgres.pgbouncer.test_cancellation import cancel_unreplicated_commit, open_client
-from tests.postgres.pgbouncer.test_pooled_clients import count_notes, create_tenant, send_batches
 from tests.postgres.support.connections import (
     connect_to_server,
     connect_to_tenant,
@@ -94,54 +90,6 @@ def test_tenant_keeps_its_name_if_the_target_gets_a_namesake_during_the_handoff(
     move.assert_ends_in("succeeded")
     with connect_to_tenant(cluster, tenant) as client:
         assert fetch_value(client, "SELECT current_database()") == tenant
-
-
-@pytest.mark.extended
-@pytest.mark.xfail(reason="cancelled-commits", raises=AssertionError)
-def test_commit_that_starts_as_its_cancel_request_is_delivered_stays_invisible(create_cluster):
-    cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 2}, app_server_count=0)
-    with (
-        open_client(cluster) as (client, wait_for_event),
-        ThreadPoolExecutor(1) as executor,
-        cancel_unreplicated_commit(
-            cluster, executor, client, wait_for_event, "SELECT", "INSERT INTO note VALUES (1)"
-        ),
-        connect_to_server(cluster, "db-0", client.info.dbname) as reader,
-    ):
-        row_count = fetch_value(reader, "SELECT count(*) FROM note")
-    assert row_count == 0
-
-
-@pytest.mark.extended
-def test_cutover_does_not_commit_half_of_a_pipelined_batch(create_cluster, request):
-    is_affected = find_pgbouncer().version < (1, 21)
-    request.applymarker(pytest.mark.xfail(is_affected, reason="session-2", raises=AssertionError))
-    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
-    tenant, agent_log = create_tenant(cluster), cluster.get_primary("db-0").log_file
-    statement = b"INSERT INTO note DEFAULT VALUES"
-    with contextlib.closing(connect_to_tenant(cluster, tenant)) as client:
-        pgconn = client.pgconn
-        with cluster.pause_operation_at(
-            "server.before_freeze", "move", tenant, "--to=db-1"
-        ) as move:
-            send_batches(client, "SELECT pg_sleep(0.5)")
-            pgconn.send_query_params(statement, None)
-            pgconn.flush()
-            for _ in range(3):  # the rows, their end, and the reply to Sync
-                pgconn.get_result()
-            retry_count = agent_log.read_text().count("export_retrying")
-        wait_until(
-            lambda: (
-                cluster.get_tenants()[tenant]["server"] == "db-1"
-                or agent_log.read_text().count("export_retrying") > retry_count
-            ),
-            "the cutover ends or gives up",
-        )
-        pgconn.send_query_params(statement, None)
-        pgconn.pipeline_sync()
-        move.assert_ends_in("succeeded")
-        wait_until(lambda: count_notes(cluster, tenant), "the batch commits")
-    assert count_notes(cluster, tenant) == 2
 
 
 @pytest.mark.extended

@@ -1,17 +1,11 @@
 """Known outages of PostgreSQL tenants and their moves. See docs/known-issues.md."""
 
-import asyncio
 import contextlib
-import os
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
 import pytest
 
-from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 from tenantshift.verification.polling import wait_until
-from tests.postgres.cutover.test_dependent_sessions import assert_pipelined_batch_ends
 from tests.postgres.cutover.test_unknown_handoffs import (
     accepts_connections,
     kill_processes,
@@ -20,23 +14,15 @@ from tests.postgres.cutover.test_unknown_handoffs import (
     wait_for_database,
 )
 from tests.postgres.support.connections import (
-    connect_to_pooler_console,
     connect_to_server,
     connect_to_tenant,
     create_postgres_cluster,
-    fetch_value,
-    get_password,
     get_standby_agent,
 )
 from tests.postgres.support.external_server import (
     add_external_server,
     run_external_server,
     run_program,
-)
-from tests.postgres.support.poolers import (
-    POOLER,
-    list_sidecars,
-    open_mock_source,
 )
 
 pytestmark = pytest.mark.extended
@@ -53,17 +39,6 @@ def cluster(create_cluster):
 @pytest.fixture
 def tenant(cluster):
     return cluster.create_tenants("db-0", file_count=0)[0]
-
-
-@pytest.mark.xfail(reason="silent-pgbouncer", raises=TimeoutError)
-def test_tenant_moves_while_both_sidecars_are_down(cluster, tenant):
-    kill_processes(*list_sidecars(cluster))
-    cluster.start_operation("drain", "db-0")
-    wait_until(
-        lambda: cluster.get_tenants()[tenant]["server"] == "db-1",
-        f"{tenant} is on db-1",
-        RECOVERY_TIMEOUT_SECONDS + 20,  # A silent PgBouncer is awaited for 20 s.
-    )
 
 
 @pytest.mark.xfail(reason="record-1", raises=TimeoutError)
@@ -92,27 +67,6 @@ def test_prepared_grant_of_another_database_does_not_prevent_a_deletion(cluster,
             wait_until(lambda: command.poll() == 0, "the deletion ends", RECOVERY_TIMEOUT_SECONDS)
         finally:
             command.kill()
-
-
-@pytest.mark.parametrize(
-    "is_paused",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="limits-2", raises=AssertionError))],
-)
-async def test_cancel_request_ends_a_statement_that_a_pause_waits_for(cluster, tenant, is_paused):
-    sleep_query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
-    with (
-        connect_to_server(cluster, "db-0") as server,
-        contextlib.closing(connect_to_tenant(cluster, tenant)) as client,
-        ThreadPoolExecutor() as executor,
-    ):
-        statement = executor.submit(client.execute, "SELECT pg_sleep(10)")
-        wait_until(lambda: fetch_value(server, sleep_query), "the statement runs")
-        async with open_mock_source(cluster) as source:
-            if is_paused:
-                await source.pause_tenant(tenant, timeout_seconds=1)
-            executor.submit(client.cancel_safe)
-            error = await asyncio.to_thread(statement.exception)
-    assert isinstance(error, psycopg.errors.QueryCanceled)
 
 
 @pytest.mark.xfail(reason="limits-3", raises=subprocess.CalledProcessError)
@@ -148,34 +102,3 @@ def test_tenant_moves_while_a_pipeline_never_drains(cluster, tenant):
                 for _ in range(3):  # the rows, their end, and the reply to Sync
                     pgconn.get_result()
     assert move.returncode == 0
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root runs PgBouncer as another user")
-@pytest.mark.xfail(reason="connector-3: RECONNECT ends the session", raises=AssertionError)
-def test_session_keeps_its_pipelined_batch_without_cap_sys_ptrace(cluster, tenant):
-    cluster.get_process(POOLER).kill()
-    argv = ["setpriv", "--bounding-set=-sys_ptrace", DEFAULT_EXECUTABLE, "up", cluster.fleet_file]
-    subprocess.run(argv, cwd=cluster.directory, env=cluster.environment, check=True)
-    assert_pipelined_batch_ends(cluster, tenant, "db-1")
-
-
-@pytest.mark.xfail(reason="client-1", raises=AssertionError)
-def test_pgbouncer_that_starts_during_a_cutover_delays_logins(create_cluster):
-    def is_console_answering():
-        with contextlib.suppress(psycopg.OperationalError), connect_to_pooler_console(cluster):
-            return True
-
-    moves = {"max_write_pause_ms": 100_000}
-    cluster = create_postgres_cluster(create_cluster, app_server_count=0, moves=moves)
-    (tenant,) = cluster.create_tenants("db-0", file_count=0)
-    url = cluster.get_tenants()[tenant]["connection_url"]
-    connect_to_tenant(cluster, tenant).close()
-    cluster.run_json("down", POOLER)
-    with connect_to_server(cluster, "db-0", tenant) as direct, direct.transaction():
-        cluster.start_operation("move", tenant, "--to=db-1", "--strategy=dump")
-        wait_until(lambda: not accepts_connections(cluster, "db-0", tenant), "the fence waits")
-        cluster.get_process(POOLER).start()
-        wait_until(is_console_answering, "PgBouncer has started")
-        with pytest.raises(psycopg.OperationalError) as error:
-            psycopg.connect(url, password=get_password(cluster), connect_timeout=5).close()
-    assert isinstance(error.value, psycopg.errors.ConnectionTimeout), error.value

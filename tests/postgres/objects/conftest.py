@@ -30,7 +30,6 @@ def servers(versions, server_parameters, create_shared_cluster):
         postgres={"parameters": server_parameters},
         orchestrator_count=1,
         app_server_count=1,
-        pgbouncer={"shard_count": 1, "instance_count": 1},
     )
     cluster.create_tenants(REFERENCE, file_count=0)  # This creates the owner's role.
     # Tests pause the source's agent, and the other agent would take over on a slow machine.

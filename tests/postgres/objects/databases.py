@@ -159,7 +159,7 @@ class DatabasePair:
 
     @contextlib.contextmanager
     def write_continuously(self):
-        """The client has one connection to PgBouncer, and any error is raised."""
+        """The client has one connection to the gateway, and any error is raised."""
         lines, is_stopped = self._case["during move"], threading.Event()
 
         def repeat_writes():

@@ -158,7 +158,7 @@ def test_derived_data_is_computed_under_the_settings_of_the_database(servers, ve
     skip_if_unsupported(case, versions)
     pair = DatabasePair(servers, case)
     lines = DERIVED_DATA_CHANGES.strip().splitlines()
-    # PgBouncer keeps the zone that it saw first.
+    # The gateway keeps the zone that it saw first.
     setting = "SET LOCAL timezone = 'Australia/Sydney'"
     move_with_late_changes(pair, strategy, "\n".join(f"{setting}; {line}" for line in lines))
     assert fetch_target_values(servers, pair, DERIVED_DATA_RESULTS) == DERIVED_DATA_RESULTS

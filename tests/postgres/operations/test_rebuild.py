@@ -22,14 +22,12 @@ NEWER_VERSION = 17
 UPGRADE = [str(DEFAULT_EXECUTABLE), "server", "reinstall", f"--postgres-version={NEWER_VERSION}"]
 
 
-def test_rebuild_under_pgbench_through_two_shards_of_two_instances(create_cluster):
-    cluster = create_postgres_cluster(
-        create_cluster, 3, app_server_count=0, pgbouncer={"shard_count": 2, "instance_count": 2}
-    )
+def test_rebuild_under_pgbench_through_four_gateways(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, 3, app_server_count=0, gateway={"count": 4})
     tenants = cluster.create_tenants("db-0", count=3, file_count=0)
     tenants += cluster.create_tenants("db-1", count=3, file_count=0)
     host_lists = {t["connection_url"].split("/")[2] for t in cluster.get_tenants().values()}
-    assert [hosts.count(",") for hosts in host_lists] == [1, 1]
+    assert {hosts.count(",") for hosts in host_lists} == {1}
 
     with check_pgbench(cluster, tenants):
         cluster.run_json("drain", "db-0")

@@ -49,7 +49,7 @@ def wait_for_write(fleet):
 
 
 def test_instance_with_the_old_address_is_promoted(fleet):
-    """Only the agent on the new host can tell PgBouncer about it."""
+    """Only the agent on the new host can tell the gateway about it."""
     fleet.erase_host("b")
     write_fleet_file(fleet, "adc")
     fleet.start_hosts("d")

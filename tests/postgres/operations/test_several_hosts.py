@@ -44,7 +44,7 @@ def test_tenant_moves_over_tls_and_other_tenants_keep_their_connections(create_c
             connect_to_url(other["connection_url"], password=password) as other_connection,
         ):
             connection.execute("CREATE TABLE note AS SELECT 'hello' AS body")
-            # PgBouncer closes an idle connection anyway, and an outdated one at the commit.
+            # The gateway closes an idle connection anyway, and an outdated one at the commit.
             with other_connection.transaction():
                 other_pid = fetch_value(other_connection, "SELECT pg_backend_pid()")
                 cluster.run_json("move", "acme", "--to=db-1", "--strategy=stream", "--state-dir=b")

@@ -71,7 +71,7 @@ SHAPES = [
 
 
 class TenantClient:
-    """Has one connection through PgBouncer, and never repeats a request."""
+    """Has one connection through the gateway, and never repeats a request."""
 
     def __init__(self, name, statement):
         self.name = name

@@ -127,7 +127,7 @@ def test_restored_backup_keeps_the_tenants_that_stayed(create_cluster, starts_ti
     check_only_departed_tenant_is_fenced(cluster, resident, departed)
 
 
-def test_pgbouncer_does_not_use_the_old_disk_of_a_quarantined_server(create_cluster):
+def test_gateway_does_not_use_the_old_disk_of_a_quarantined_server(create_cluster):
     """A write to the old disk would be lost when the operator puts the latest one back."""
     cluster = create_postgres_cluster(create_cluster, 1, app_server_count=0)
     (tenant,) = cluster.create_tenants("db-0", file_count=0)

@@ -42,7 +42,7 @@ def get_password(cluster, role="tenant_owner"):
 
 
 def get_sql_ports(cluster, name_prefix):
-    """Returns the ports of PostgreSQL instances or PgBouncers, by process name."""
+    """Returns the ports of PostgreSQL instances or gateways, by process name."""
     ports = json.loads((cluster.state_directory / "deployment.json").read_text())["ports"]
     return {
         key.removesuffix("/sql"): port
@@ -77,7 +77,7 @@ def connect_to_tenant(cluster, tenant, **parameters):
 
 
 def connect_to_url(url, **parameters):
-    """Connects through PgBouncer, once it has the tenant's route."""
+    """Connects through a gateway, once it admits the login."""
     defaults = {"autocommit": True, "prepare_threshold": None}
 
     def try_connect():
@@ -213,16 +213,3 @@ async def open_library_client(cluster, **parameters):
         client = PostgresClient(router, password=get_password(cluster), **parameters)
         with contextlib.closing(client):
             yield client
-
-
-def connect_to_pooler_console(cluster):
-    role, port = "tenantshift_sidecar", min(get_sql_ports(cluster, "pgbouncer").values())
-    url = f"postgresql://{role}@127.0.0.1:{port}/pgbouncer"
-    parameters = {"password": get_password(cluster, role), "row_factory": psycopg.rows.dict_row}
-    return connect_to_url(url, **parameters)
-
-
-def list_pooler_routes(cluster):
-    """Returns the rows of the first PgBouncer's SHOW DATABASES, by tenant."""
-    with connect_to_pooler_console(cluster) as connection:
-        return {row["name"]: row for row in connection.execute("SHOW DATABASES")}

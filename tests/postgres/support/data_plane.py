@@ -24,7 +24,7 @@ from tenantshift.gateway.interface import (
     get_boot_time,
 )
 from tenantshift.protocol.errors import TenantNotFoundError
-from tenantshift.protocol.poolers import PoolMode
+from tenantshift.protocol.gateways import PoolMode
 from tenantshift.protocol.postgres import DatabaseLocation
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import fetch_value

@@ -54,9 +54,9 @@ def get_instances(cluster):
 
 
 def execute_when_available(cluster, tenant, query):
-    """Returns the first value of the first answer through PgBouncer."""
+    """Returns the first value of the first answer through the gateway."""
 
-    (port,) = get_sql_ports(cluster, "pgbouncer").values()
+    (port,) = get_sql_ports(cluster, "gateway").values()
     url = f"postgresql://tenant_owner@127.0.0.1:{port}/{tenant}"
 
     def try_query():

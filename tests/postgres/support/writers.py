@@ -65,9 +65,9 @@ def list_forfeited_writes(writes, stored_rows, loss_window):
 
 
 class Writers:
-    """One client goes through PgBouncer. One for each server connects to any copy there.
+    """One client goes through the gateway. One for each server connects to any copy there.
 
-    Readers look for the latest acknowledged write, through PgBouncer and through the library.
+    Readers look for the latest acknowledged write, through the gateway and through the library.
     """
 
     def __init__(self, cluster, tenant, synchronous_commit):
@@ -88,7 +88,7 @@ class Writers:
         start_time = time.time()
         wait_until(
             lambda: self.pooled_writes and self.pooled_writes[-1].server_time > start_time,
-            "a write through PgBouncer succeeds",
+            "a write through the gateway succeeds",
         )
 
     def write_through_new_connection(self):
@@ -106,7 +106,7 @@ class Writers:
                 finally:
                     timer.cancel()
 
-        self.pooled_writes.append(wait_until(try_write, "a new PgBouncer client can write"))
+        self.pooled_writes.append(wait_until(try_write, "a new gateway client can write"))
 
     def wait_for_reads(self):
         start_time = time.time()

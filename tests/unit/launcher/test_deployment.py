@@ -4,7 +4,7 @@ import pytest
 
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import apply_fleet
-from tenantshift.launcher.fleet import FleetConfig, HostConfig, PgBouncerConfig, ServerConfig
+from tenantshift.launcher.fleet import FleetConfig, HostConfig, ServerConfig
 from tenantshift.launcher.layout import Layout
 from tenantshift.launcher.ports import allocate_loopback_port
 from tenantshift.launcher.process_specs import build_process_specs
@@ -122,18 +122,19 @@ def test_hosts_one_rotation_step_apart_accept_each_other(tmp_path):
     assert len(after) == 1 and after != original
 
 
-def test_additional_orchestrator_moves_no_pgbouncer(tmp_path):
+def test_additional_host_moves_no_gateway(tmp_path):
     def save_hosts(*hosts):
         server = ServerConfig(
             name="db-0", driver=DriverName.POSTGRES, hosts=tuple(host.name for host in HOSTS)
         )
-        pgbouncer = PgBouncerConfig(shard_count=2, instance_count=2)
-        fleet = FleetConfig(catalog="etcd", hosts=hosts, servers=(server,), pgbouncer=pgbouncer)
+        fleet = FleetConfig(catalog="etcd", hosts=hosts, servers=(server,))
         addresses = save_fleet(tmp_path, fleet, HOSTS[0].name)
-        return {name: item for name, item in addresses.items() if name.startswith("pgbouncer")}
+        return {name: item for name, item in addresses.items() if name.startswith("gateway")}
 
     expected = save_hosts(*HOSTS)
-    with pytest.raises(InvalidRequestError, match=r"pgbouncer = false .* d\.test"):
-        save_hosts(*HOSTS, HostConfig(name="d.test", orchestrator_count=1))
-    added = HostConfig(name="d.test", orchestrator_count=1, pgbouncer=False)
-    assert save_hosts(added, *HOSTS) == expected
+    assert len(expected) == len(HOSTS)
+    assert (
+        save_hosts(HostConfig(name="d.test", orchestrator_count=1, gateway_count=0), *HOSTS)
+        == expected
+    )
+    assert save_hosts(HostConfig(name="d.test", gateway_count=2), *HOSTS).items() > expected.items()

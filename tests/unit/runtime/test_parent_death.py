@@ -18,22 +18,15 @@ def kill_parent():
 """
 SETPRIV_WRAPPER = f"""#!{sys.executable}
 {KILL_PARENT}
-if "env" not in sys.argv:  # That call starts the watchdog.
-    kill_parent()
+kill_parent()
 os.execv({shutil.which("setpriv")!r}, sys.argv)
 """
 PARENT_PROGRAM = """
 import asyncio, os
-from tenantshift.pgbouncer.instance.child import WatchdogProcess
 from tenantshift.runtime.child_process import open_service_directory
 
-async def run_watchdog(argv):
-    watchdog = WatchdogProcess.spawn(directory, argv, False)
-    watchdog.channel.send(bytes(8))
-    await watchdog.wait_for_exit(print)
-
 with open_service_directory(os.getcwd()) as directory:
-    asyncio.run({function}(["echo", "started"]))
+    asyncio.run(directory.run_child(["echo", "started"]))
 """
 FORKING_PROGRAM = f"""
 {KILL_PARENT}
@@ -53,18 +46,16 @@ def run_program(source, *arguments, **options):
 
 
 @pytest.mark.parametrize("is_parent_killed", [False, True])
-@pytest.mark.parametrize("function", ["directory.run_child", "run_watchdog"])
-def test_child_of_setpriv_runs_only_with_its_parent(tmp_path, function, is_parent_killed):
+def test_child_of_setpriv_runs_only_with_its_parent(tmp_path, is_parent_killed):
     if is_parent_killed:
         (tmp_path / "setpriv").write_text(SETPRIV_WRAPPER)
         (tmp_path / "setpriv").chmod(0o755)
     environment = os.environ | {"PATH": f"{tmp_path}{os.pathsep}{os.environ['PATH']}"}
 
-    result = run_program(PARENT_PROGRAM.format(function=function), cwd=tmp_path, env=environment)
+    result = run_program(PARENT_PROGRAM, cwd=tmp_path, env=environment)
 
     assert result.stdout == ("" if is_parent_killed else "started\n"), result.stderr
-    is_supervisor_killed = is_parent_killed and function != "run_watchdog"
-    assert result.returncode == (-signal.SIGKILL if is_supervisor_killed else 0), result.stderr
+    assert result.returncode == (-signal.SIGKILL if is_parent_killed else 0), result.stderr
 
 
 @pytest.mark.parametrize(

@@ -70,7 +70,7 @@ INVALID_HISTORIES = {
             create_write("b", 2, 3, key="other"),
             create_write("c", 181, 182, outcome=Outcome.REFUSED, due_at=0),
         ],
-        "only PgBouncer blocked for 181 s": [
+        "only the gateway blocked for 181 s": [
             create_write("a", 0, 181, origin=Origin.POOLED_SQL),
             create_write("b", 2, 3, key="other"),
         ],

@@ -34,9 +34,9 @@ def test_outage_of_a_postgres_primary_is_not_bounded():
 
 
 @pytest.mark.parametrize(
-    ("role", "expected_count"), [(FaultRole.SIDECAR, 1), (FaultRole.PGBOUNCER, 0)]
+    ("role", "expected_count"), [(FaultRole.PRIMARY, 1), (FaultRole.GATEWAY, 0)]
 )
-def test_outage_through_a_working_pgbouncer_is_bounded(role, expected_count):
+def test_outage_through_a_working_gateway_is_bounded(role, expected_count):
     result = FaultResult(Fault.KILL, role, "process", 10, [])
     writes = [create_write("a", 1, 7, origin=Origin.POOLED_SQL), create_write("b", 2, 3)]
     assign_outages([result], writes)

@@ -31,7 +31,6 @@ from tenantshift.launcher.supervision import (
     register_supervisor,
     renew_supervisor,
 )
-from tenantshift.launcher.supervisor_restart import replace_supervisor
 from tenantshift.launcher.version_check import check_running_version
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, TenantshiftError
 
@@ -272,11 +271,10 @@ def _restart_processes(
         cluster = Cluster(session.state, read_deployment(session.state))
         cluster.is_changing_addresses = is_changing_addresses
         session.print_note(f"Restarting {format_names(names)}")
-        for name, process in find_processes(session.state).items():
+        for name in find_processes(session.state):
             if name in names:
                 cluster.check_redundancy(name)
-                if not replace_supervisor(process, cluster.file.processes, name):
-                    stop_named_processes(session.state, [name])
+                stop_named_processes(session.state, [name])
         cluster.start_processes(names)
         cluster.wait_until_healthy(timeout_seconds, session.print_note)
     _warn_of_tolerated_problem(session, cluster)

@@ -117,7 +117,7 @@ def _start_local_server(
         server = build_server(deployment.fleet, keys)
         deployments.add_server(deployment, server)
         cluster = Cluster(session.state, deployment)
-        # The first PostgreSQL server also brings the region's PgBouncers.
+        # The first PostgreSQL server also brings the region's gateways.
         cluster.start_processes(
             [
                 p.name

@@ -6,7 +6,8 @@ from typing import Annotated
 
 import typer
 
-from tenantshift.cli.parameters import TenantArgument, parse_server_name, parse_tenant_name
+from tenantshift.cli.formatting import format_names
+from tenantshift.cli.parameters import parse_server_name, parse_tenant_name
 from tenantshift.cli.session import CommandSession
 from tenantshift.launcher.reinstallation import reinstall_instances
 from tenantshift.postgres.instance.settings import Installation
@@ -17,7 +18,7 @@ from tenantshift.protocol.errors import (
     TenantNotFoundError,
     TenantshiftError,
 )
-from tenantshift.protocol.poolers import PoolMode
+from tenantshift.protocol.gateways import PoolMode
 from tenantshift.protocol.postgres_admin import (
     DifferenceSpec,
     DifferencesView,
@@ -67,7 +68,7 @@ def synchronize_role(
         typer.Option("--from", metavar="SERVER", parser=parse_server_name, help="Has the hash."),
     ],
 ) -> None:
-    """Give a role the same password hash on every server of a region, as PgBouncer requires.
+    """Give a role the same password hash on every server of a region, so that its tenants can move.
 
     Where the role had another password, that password stops working.
     """
@@ -80,18 +81,25 @@ def synchronize_role(
 
 def set_pool_mode(
     session: CommandSession,
-    name: TenantArgument,
+    names: Annotated[list[str], typer.Argument(metavar="NAME...", parser=parse_tenant_name)],
     pool_mode: Annotated[PoolMode, typer.Argument(metavar="MODE")],
+    end_lock_holders: Annotated[
+        bool,
+        typer.Option(
+            "--end-lock-holders", help="Cut over even while a session holds an advisory lock."
+        ),
+    ] = False,
 ) -> None:
-    """Choose how PgBouncer pools a tenant's connections: `transaction` (default) or `session`.
+    """Choose how gateways pool tenants' connections: `session` (default) or `transaction`.
 
     With `session`, a client keeps its settings, locks and notifications, and a move disconnects
-    it between two transactions.
+    it between two transactions. `transaction` declares that clients keep no such state.
     """
-    client, _ = session.fleet.find_tenant(name)
-    spec = PoolModeSpec(pool_mode=pool_mode)
-    client.call("PUT", f"/v1/tenants/{name}/pool-mode", PoolModeSpec, spec)
-    session.print_result(spec, f"{name} has {pool_mode} pooling.")
+    clients = {name: session.fleet.find_tenant(name)[0] for name in names}
+    spec = PoolModeSpec(pool_mode=pool_mode, end_lock_holders=end_lock_holders)
+    for name, client in clients.items():
+        client.call("PUT", f"/v1/tenants/{name}/pool-mode", PoolModeSpec, spec)
+    session.print_result(spec, f"Set {pool_mode} pooling for {format_names(list(clients))}.")
 
 
 def accept_difference(

@@ -150,7 +150,7 @@ def set_role_password(
     """Give this host's processes an existing role's password.
 
     The password is read from the terminal or standard input. The role itself is not changed.
-    The data API needs it for an adopted database's owner, and PgBouncer for a role without a
+    The data API needs it for an adopted database's owner, and a gateway for a role without a
     SCRAM hash. ROLE `server:NAME` is the agents' role on the existing server NAME. For that,
     `postgres`, `tenant_owner` and `tenantshift_sidecar`, run `down` and `up` afterwards.
     """

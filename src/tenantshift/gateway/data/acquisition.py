@@ -15,7 +15,7 @@ from tenantshift.gateway.data.login import Startup
 from tenantshift.gateway.data.pools import Pool
 from tenantshift.gateway.interface import Admission, TenantTarget, get_boot_time
 from tenantshift.protocol.errors import TenantNotFoundError, TenantshiftError, UnavailableError
-from tenantshift.protocol.poolers import PoolMode
+from tenantshift.protocol.gateways import PoolMode
 
 if TYPE_CHECKING:
     from tenantshift.gateway.data.session import Session

@@ -9,7 +9,7 @@ from tenantshift.gateway.data.connection import Connection
 from tenantshift.gateway.data.errors import BackendError, SqlState
 from tenantshift.gateway.data.messages import SSL_REQUEST_CODE, build_packet, build_startup_packet
 from tenantshift.gateway.interface import TenantTarget, TlsContexts
-from tenantshift.protocol.poolers import format_release_setting
+from tenantshift.protocol.gateways import format_release_setting
 from tenantshift.protocol.postgres import START_TIME_EXPRESSION, DatabaseLocation
 
 CONNECT_TIMEOUT_SECONDS = 15.0

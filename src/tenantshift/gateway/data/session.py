@@ -38,7 +38,7 @@ from tenantshift.gateway.data.statements import MAX_STATEMENT_BYTES, StatementRe
 from tenantshift.gateway.data.tenant import Tenant
 from tenantshift.gateway.interface import TenantTarget, get_boot_time
 from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.poolers import PoolMode
+from tenantshift.protocol.gateways import PoolMode
 
 PREFIX_BYTES = 16 << 10
 """A longer message is streamed once this much of it has arrived."""

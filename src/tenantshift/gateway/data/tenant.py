@@ -11,7 +11,7 @@ from tenantshift.gateway.data.errors import FatalError, SqlState
 from tenantshift.gateway.data.login import Login
 from tenantshift.gateway.data.pools import Pool
 from tenantshift.gateway.interface import Admission, TenantTarget, get_boot_time
-from tenantshift.protocol.poolers import PoolMode
+from tenantshift.protocol.gateways import PoolMode
 from tenantshift.protocol.postgres import DatabaseLocation
 
 if TYPE_CHECKING:

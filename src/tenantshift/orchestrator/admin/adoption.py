@@ -19,7 +19,6 @@ from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, RefusedError
 from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.postgres import (
-    CONSOLE_DATABASE,
     DatabaseDirectory,
     GetDatabaseDirectory,
     ListUnmanagedDatabases,
@@ -44,9 +43,7 @@ def get_postgres_recipient(core: OrchestratorCore, name: str) -> Recipient:
 
 async def fetch_directory(core: OrchestratorCore, server: str) -> DatabaseDirectory:
     request = GetDatabaseDirectory(**get_postgres_recipient(core, server))
-    directory = await core.commands.send(request)
-    assert directory is not None, "the request has no known_version"
-    return directory
+    return await core.commands.send(request)
 
 
 async def fetch_unmanaged_databases(core: OrchestratorCore, server: str) -> list[UnmanagedDatabase]:
@@ -123,7 +120,7 @@ async def _plan_adoption(
     await core.catalog.synchronize_mirror()
 
     def find_error(name: str, tenant: str) -> str | None:
-        if tenant in ("", CONSOLE_DATABASE) or not name.isprintable():
+        if not tenant or not name.isprintable():
             return "no tenant name can be derived from its name: rename the database"
         if counts[tenant] > 1 and name != tenant:
             return f"another database would also be tenant {tenant}: rename one of them"

@@ -21,8 +21,8 @@ from tenantshift.orchestrator.admin.upgrade_preflight import (
 )
 from tenantshift.orchestrator.core.command_sender import get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.postgres.gateways import diagnose_gateways
 from tenantshift.orchestrator.postgres.password_rotation import copy_verifier
-from tenantshift.orchestrator.postgres.poolers import diagnose_poolers
 from tenantshift.protocol.access import RoleConflict, RoleGraph
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import TenantshiftError
@@ -79,7 +79,7 @@ async def diagnose_region(core: OrchestratorCore, selected_server: str | None) -
     findings += (item for source in sources for item in _compare_access(source, facts))
     findings += _compare_session_defaults(facts)
     if servers:
-        findings += [("PgBouncer", finding) for finding in await diagnose_poolers(core)]
+        findings += [("gateway", finding) for finding in await diagnose_gateways(core)]
     return [
         FindingView(server=server, **msgspec.structs.asdict(finding))
         for server, finding in sorted(findings, key=lambda item: (item[1].severity, item[0]))

@@ -18,7 +18,7 @@ from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.operations.reported_fleet import choose_servers
-from tenantshift.orchestrator.postgres.poolers import fetch_owners, wait_for_pooler_routes
+from tenantshift.orchestrator.postgres.gateways import fetch_owners
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import (
     InvalidRequestError,
@@ -61,8 +61,6 @@ class TenantCreation:
             if name not in self.errors:
                 self._record_outcome(self._requests[name], placement)
         await self._check_owners()
-        created = self.placements.keys() & self._admitted
-        await wait_for_pooler_routes(self._core, {name: self.placements[name] for name in created})
 
     async def _create_tenants(self, requests: list[CreationRequest]) -> None:
         """Choose again for a tenant whose chosen server has meanwhile been drained or filled."""
@@ -194,7 +192,7 @@ class TenantCreation:
             del self.placements[name]
             if owner:
                 self.errors[name] = RefusedError(f'tenant {name} exists with the owner "{owner}"')
-            elif self._core.fleet.has_poolers(placement.server or ""):
+            elif self._core.fleet.has_gateways(placement.server or ""):
                 cause = f"server {placement.server} does not report its owner"
                 self.errors[name] = UnavailableError(f"tenant {name} exists, and {cause}")
             else:

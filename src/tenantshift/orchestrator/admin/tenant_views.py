@@ -11,7 +11,7 @@ from tenantshift.catalog.records import Placement
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.core.command_sender import get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
-from tenantshift.orchestrator.postgres.poolers import add_connection_urls
+from tenantshift.orchestrator.postgres.gateways import add_connection_urls
 from tenantshift.protocol.admin import LiveCopyView, TenantView
 from tenantshift.protocol.commands import ListTenantUsage
 from tenantshift.protocol.errors import TenantshiftError

@@ -4,10 +4,9 @@ from tenantshift.orchestrator.admin import adoption, doctor
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import HttpRouteTable
 from tenantshift.orchestrator.consistency.attempts import send_change
-from tenantshift.orchestrator.postgres.poolers import confirm_pool_mode
 from tenantshift.protocol import admin, postgres_admin
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.poolers import SetPoolMode
+from tenantshift.protocol.gateways import SetPoolMode
 from tenantshift.protocol.postgres import GetReleaseName, UpdateTenantRoles
 from tenantshift.protocol.preflight import SetDifferenceAcceptance
 from tenantshift.protocol.types import CopyId
@@ -64,15 +63,16 @@ async def release_tenant(
 async def set_pool_mode(
     context: AdminContext, name: admin.Name, body: postgres_admin.PoolModeSpec
 ) -> postgres_admin.PoolModeSpec:
-    """Choose how PgBouncer pools a tenant's connections."""
+    """Choose how the gateways pool a tenant's connections."""
     services = context.get_services()
     tenant = await services.tenants.get_tenant(name)
     recipient = adoption.get_postgres_recipient(services.core, tenant.server)
     if tenant.move_id:
         raise RefusedError(f"tenant {name} is moving: wait for {tenant.move_id}, or cancel it")
-    request = SetPoolMode(CopyId(name, tenant.epoch), body.pool_mode, **recipient)
+    request = SetPoolMode(
+        CopyId(name, tenant.epoch), body.pool_mode, body.end_lock_holders, **recipient
+    )
     await send_change(services.core, request, name)
-    await confirm_pool_mode(services.core, name, body.pool_mode)
     return body
 
 

@@ -81,13 +81,13 @@ class FleetView:
     def get_capacity(self, name: str) -> CapacityRecord:
         return self._capacities.get(name) or CapacityRecord()
 
-    def has_poolers(self, name: str) -> bool:
+    def has_gateways(self, name: str) -> bool:
         """Return False also if no server is called `name`."""
         server = self.servers.get(name)
-        return server is not None and DRIVERS[server.driver].has_poolers
+        return server is not None and DRIVERS[server.driver].has_gateways
 
-    def list_pooled_servers(self) -> list[ServerRecord]:
-        return [server for server in self.servers.values() if DRIVERS[server.driver].has_poolers]
+    def list_gateway_servers(self) -> list[ServerRecord]:
+        return [server for server in self.servers.values() if DRIVERS[server.driver].has_gateways]
 
     def is_lost(self, name: str) -> bool:
         return name in self.servers and self.servers[name].is_lost

@@ -8,7 +8,7 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from tenantshift.catalog.records import ServerRecord
-from tenantshift.orchestrator.core.pooler_registry import PoolerRegistry
+from tenantshift.orchestrator.core.gateway_registry import GatewayRegistry
 from tenantshift.protocol.membership import Heartbeat, get_heartbeat_interval
 from tenantshift.protocol.resources import ServerResources, combine_resources
 from tenantshift.protocol.types import LogPosition
@@ -54,7 +54,7 @@ class HeartbeatTable:
         self.received_count = 0
         self._latest_numbers: dict[str, int] = {}  # by server, in increasing order
         self.reported_positions: dict[str, tuple[int, LogPosition]] = {}  # see `Failover`
-        self.poolers = PoolerRegistry()
+        self.gateways = GatewayRegistry()
         self._serving_events: dict[str, asyncio.Event] = {}
 
     def add_heartbeat(self, heartbeat: Heartbeat) -> None:

@@ -36,12 +36,11 @@ from tenantshift.orchestrator.core.windows import describe_window_wait
 from tenantshift.orchestrator.operations.move_gates import MoveGates
 from tenantshift.orchestrator.operations.move_history import MoveHistory
 from tenantshift.orchestrator.operations.queued_moves import QueuedMoves
-from tenantshift.orchestrator.postgres.poolers import find_pooler_hold
 from tenantshift.orchestrator.workflows.moves import start_move
 from tenantshift.planner.dispatch import MoveQueue, Priority, ServerSlots, SlotTable, dispatch_moves
 from tenantshift.planner.fleet import PlannedMove
 from tenantshift.protocol.admin import OperationState
-from tenantshift.protocol.errors import TenantshiftError, UnavailableError
+from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.types import Footprint, Strategy
 
 # Heartbeats are not catalog changes, so a server's availability is polled.
@@ -287,8 +286,6 @@ class MoveScheduler:
             options.guard(transaction, read_running_operation(transaction, options.operation_id))
 
         keys = [OPERATIONS[options.operation_id], *options.guard_keys]
-        if reason := find_pooler_hold(self._core, move.source, move.tenant):
-            raise UnavailableError(reason)
         self.gates.check_disk_space(move)
         record = self._operations.get(options.operation_id)
         if record and not record.allows_downgrade:

@@ -17,7 +17,6 @@ from tenantshift.orchestrator.operations.load_estimates import LoadSample
 from tenantshift.orchestrator.operations.move_history import MoveHistory
 from tenantshift.orchestrator.operations.queued_moves import QueuedMoves
 from tenantshift.orchestrator.operations.reported_fleet import ReportedFleet
-from tenantshift.orchestrator.postgres.poolers import find_pooler_hold
 from tenantshift.planner.fleet import (
     Constraints,
     FleetArrays,
@@ -288,6 +287,4 @@ class SnapshotReader:
             if entry := source.entries.get(usage.tenant):
                 snapshot.add_tenant(usage, entry)
                 placed.append(usage)
-                if reason := find_pooler_hold(self._core, name, usage.tenant):
-                    snapshot.constraints.delayed[usage.tenant] = reason
         return snapshot.build_inventory(placed)

@@ -5,7 +5,6 @@ from collections.abc import Sequence
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.core.command_sender import Recipient, get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
-from tenantshift.orchestrator.postgres.poolers import fetch_pooler_verifiers
 from tenantshift.protocol.errors import TenantshiftError, UnsupportedVersionError
 from tenantshift.protocol.role_lookup import ListAbsentRoles, OfferRoles, ReportRoles
 from tenantshift.protocol.types import InitialCopySpec
@@ -34,9 +33,7 @@ async def offer_roles(
 
     await gather_all(
         collect_reports(get_recipient(server))
-        for server in core.fleet.list_pooled_servers()
+        for server in core.fleet.list_gateway_servers()
         if server.name != offer.server and not server.is_lost
     )
-    if offer.unreachable_servers and (roles := [r for r in tenants if not offer.reports[r]]):
-        offer.pooler_verifiers.extend(await fetch_pooler_verifiers(core, roles))
     await core.commands.send(offer)

@@ -13,7 +13,7 @@ from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.membership.failover import Failover
 from tenantshift.orchestrator.membership.monitor import ServerMonitor
 from tenantshift.orchestrator.operations.service import OperationService
-from tenantshift.orchestrator.postgres.poolers import PoolerMonitor
+from tenantshift.orchestrator.postgres.gateways import GatewayMonitor
 from tenantshift.orchestrator.recovery.workflow import RecoveryWorkflow
 from tenantshift.orchestrator.routing.service import RoutingService
 from tenantshift.orchestrator.workflows.floor_pruning import prune_floors_periodically
@@ -32,7 +32,7 @@ class Services:
         self._routing = RoutingService(core, self._failover.check_router_positions)
         core.list_app_servers = self._routing.list_app_servers
         self._monitor = ServerMonitor(core, self._failover.observe_heartbeat)
-        self._poolers = PoolerMonitor(core)
+        self._gateways = GatewayMonitor(core)
         self.request_fence = RequestFence(core)
         self.servers = ServerAdmin(core)
         self.tenants = TenantAdmin(core)
@@ -51,7 +51,7 @@ class Services:
         self.dispatcher.register(Heartbeat, self._monitor.handle_heartbeat)
         self._routing.register_handlers(self.dispatcher)
         self._failover.register_handlers(self.dispatcher)
-        self._poolers.register_handlers(self.dispatcher)
+        self._gateways.register_handlers(self.dispatcher)
 
     async def run(self) -> None:
         """Run until the store restarts or a recovery begins; both raise `CatalogRestartedError`."""
@@ -62,7 +62,6 @@ class Services:
                 self._routing,
                 self._failover,
                 self._monitor,
-                self._poolers,
                 self.operations,
             ):
                 tasks.create_task(service.run())

@@ -1,6 +1,6 @@
 """Finds the definition of a new tenant's role that is missing here, or has left with a tenant.
 
-PgBouncer has one hash per role name, so the role needs the very hash that it has on other servers.
+A move refuses to change a password, so the role needs the very hash that it has on other servers.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.password_hashes import derive_verifier, is_hash_of_password
-from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, DatabaseRole, RoleKind
+from tenantshift.protocol.postgres import LEASE_ROLE, OWNER_ROLE, DatabaseRole, RoleKind
 from tenantshift.protocol.role_lookup import ListAbsentRoles, OfferRoles, ReportRoles, RoleReport
 from tenantshift.protocol.types import CopyId, CopyRole
 
@@ -156,8 +156,6 @@ class AbsentRoles:
         if unreachable_servers or (password := self._get_passwords().get(name)) is None:
             raise RefusedError(_describe_absence(name, is_missing, unreachable_servers))
         known = sorted({r.role.verifier for r in reports if r.role.verifier})
-        if offer:
-            known += sorted({item[name] for item in offer.pooler_verifiers if name in item})
         verifier = await self._choose_verifier(name, password, known)
         return DatabaseRole(name, "LOGIN", verifier, [], [])
 
@@ -165,7 +163,7 @@ class AbsentRoles:
         for verifier in known_verifiers:
             if await asyncio.to_thread(is_hash_of_password, verifier, name, password):
                 return verifier
-        if salt_key := self._get_passwords().get(POOLER_ADMIN_ROLE):
+        if salt_key := self._get_passwords().get(LEASE_ROLE):
             return derive_verifier(name, password, salt_key)
         async with self._server.borrow_session() as session:
             return session.compute_verifier(name, password)

@@ -1,7 +1,6 @@
 """The agent's side of `role sync`, `tenant roles` and the role checks of `doctor`."""
 
 import contextlib
-from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -25,7 +24,7 @@ from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.protocol import postgres
 from tenantshift.protocol.access import Boundary, RoleNode
 from tenantshift.protocol.errors import NotFoundError, RefusedError, StaleEpochError
-from tenantshift.protocol.poolers import GetRoleVersion
+from tenantshift.protocol.gateways import GetRoleVersion
 from tenantshift.protocol.postgres import DatabaseRole, RoleKind
 from tenantshift.protocol.types import CopyRole
 
@@ -82,12 +81,10 @@ class RoleCommands:
         server: PostgresServer,
         ledger: LocalLedger,
         names: DatabaseNames,
-        notify_poolers: Callable[[], None],
     ) -> None:
         self._server = server
         self._ledger = ledger
         self._names = names
-        self._notify_poolers = notify_poolers
 
     async def _find_login_role(self, name: str) -> DatabaseRole | None:
         """A role without LOGIN counts if it has a password, which it would otherwise get back."""
@@ -128,7 +125,6 @@ class RoleCommands:
             END IF; END"""
         async with self._server.borrow_session() as session:
             await session.commit_durably(f"DO {quote_literal(update)}")
-        self._notify_poolers()
 
     async def _check_listed_role(self, name: str) -> None:
         server = self._server

@@ -4,25 +4,25 @@ from tenantshift.postgres.access.router_sessions import terminate_router_session
 from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.sql.quoting import quote_identifier
 from tenantshift.postgres.sql.server import PostgresServer
-from tenantshift.postgres.state.pooler_client import PoolerClient
-from tenantshift.protocol.poolers import format_release_setting
+from tenantshift.postgres.state.gateway_client import GatewayClient
+from tenantshift.protocol.gateways import format_release_setting
 from tenantshift.protocol.types import CopyId
 
 
 async def fence_routes(
-    server: PostgresServer, poolers: PoolerClient, copy: CopyId, database: str
+    server: PostgresServer, gateways: GatewayClient, copy: CopyId, database: str
 ) -> None:
     """Call this once `LocateDatabase` refuses `copy`.
 
-    PgBouncer's sessions look like those of direct clients. So all sessions end, unless each
-    PgBouncer confirms that it has closed its own.
+    A gateway's sessions look like those of direct clients. So all sessions end, unless each
+    gateway confirms that it has closed its own.
     """
     if not await server.fetch_rows("SELECT FROM pg_database WHERE datname = %s", database):
         return
     setting = format_release_setting(copy.tenant)
     await server.execute(f"ALTER DATABASE {quote_identifier(database)} SET {setting} = on")
     await terminate_router_sessions(server, database)
-    if not await poolers.remove_route(copy):
+    if not await gateways.close_copy(copy):
         await Fence(server, database).terminate_sessions()
 
 

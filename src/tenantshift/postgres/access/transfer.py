@@ -26,8 +26,9 @@ from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.errors import RefusedError, StaleEpochError, UnavailableError
+from tenantshift.protocol.gateways import GatewayAddress
 from tenantshift.protocol.network import Network
-from tenantshift.protocol.postgres import PoolerInstance, RoleKind
+from tenantshift.protocol.postgres import RoleKind
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import CopyId, MoveParameters
 
@@ -37,7 +38,7 @@ REPLY_TIMEOUT_SECONDS = 5.0
 class TenantAccess(Struct, frozen=True):
     roles: DatabaseRoles
     logins: dict[str, bool]  # as from `read_logins`
-    poolers: list[PoolerInstance]  # none until the cutover is prepared
+    gateways: list[GatewayAddress]  # none until the cutover is prepared
     source_name: str
     original_name: str
     types_epoch: int  # as in `DatabaseLocation`
@@ -68,15 +69,15 @@ class AccessExport:
         self._entry = names.get_entry(move.source_copy)
         self._origin: str | None = None
         self._is_prepared = False
-        self._poolers: list[PoolerInstance] = []
+        self._gateways: list[GatewayAddress] = []
         self._indirect_access = IndirectAccess()
         self._sent: TenantAccess | None = None
         self._is_confirmed = False  # The target has stored `_sent`.
 
-    async def prepare_cutover(self, poolers: list[PoolerInstance]) -> None:
+    async def prepare_cutover(self, gateways: list[GatewayAddress]) -> None:
         """Call this once the schema is copied, because later code rolls the move back."""
         assert self._sent is not None
-        server, database, self._poolers = self._server, self._entry.name, poolers
+        server, database, self._gateways = self._server, self._entry.name, gateways
         if not self._is_prepared:
             with contextlib.closing(await server.open_session(database)) as session:
                 self._indirect_access = await find_indirect_access(
@@ -109,7 +110,7 @@ class AccessExport:
         return TenantAccess(
             roles,
             await read_logins(server, database),
-            self._poolers,
+            self._gateways,
             database,
             self._entry.original_name,
             self._entry.types_epoch,
@@ -196,5 +197,5 @@ class AccessImport:
             if role.kind is RoleKind.TENANT and role.can_log_in and not role.is_superuser
         }
         await self._hba.check_logins(
-            access.poolers, access.source_name, access.original_name, logins
+            access.gateways, access.source_name, access.original_name, logins
         )

@@ -1,4 +1,4 @@
-"""The agent's side of the PgBouncers' leases: synchronous commits that they all share."""
+"""The agent's side of the gateways' leases: synchronous commits that they all share."""
 
 import asyncio
 import contextlib
@@ -10,8 +10,8 @@ from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.protocol.errors import NotPrimaryError, UnavailableError
-from tenantshift.protocol.poolers import TIMELINE_QUERY, ConfirmPrimary, PrimaryConfirmation
-from tenantshift.protocol.postgres import CONFIRM_PRIMARY, POOLER_ADMIN_ROLE
+from tenantshift.protocol.gateways import TIMELINE_QUERY, ConfirmPrimary, PrimaryConfirmation
+from tenantshift.protocol.postgres import CONFIRM_PRIMARY, LEASE_ROLE
 
 MAX_SHARED_AGE_SECONDS = 0.25
 COMMIT_WAIT_SECONDS = 0.3
@@ -39,7 +39,7 @@ class PrimaryConfirmer:
         self._has_role = self._is_suspended = False
         self._role_lock = asyncio.Lock()
         self.role_error: str | None = None
-        """Why PgBouncer's supervisors have no role with which to renew their leases."""
+        """Why the gateways have no role with which to renew their leases."""
         self.is_timeline_read = False
         self.timeline = 0
         """As in `DatabaseLocation`. Once it is not 0, it stays."""
@@ -53,15 +53,15 @@ class PrimaryConfirmer:
         self.is_timeline_read = True
 
     async def set_suspension(self, is_suspended: bool) -> None:
-        """While suspended, no supervisor can renew its lease, not even directly."""
+        """While suspended, no gateway can renew its lease, not even directly."""
         self._is_suspended = is_suspended
         if is_suspended:
             async with self._role_lock:
                 self._has_role = False
                 with contextlib.suppress(SqlError):  # The role does not exist yet.
-                    await self._server.execute(f"ALTER ROLE {POOLER_ADMIN_ROLE} NOLOGIN")
+                    await self._server.execute(f"ALTER ROLE {LEASE_ROLE} NOLOGIN")
                 query = "SELECT pid FROM pg_stat_activity WHERE usename = %s"
-                pids = await self._server.fetch_column(query, POOLER_ADMIN_ROLE)
+                pids = await self._server.fetch_column(query, LEASE_ROLE)
                 await self._server.terminate_backends(pids)
 
     async def confirm_primary(self, request: ConfirmPrimary) -> PrimaryConfirmation:
@@ -98,12 +98,12 @@ class PrimaryConfirmer:
                         self._has_role, self.role_error = True, None
 
     async def _provide_role(self, session: SqlSession) -> None:
-        """Create the role, without privileges, with which a supervisor renews its lease itself."""
-        password = self._get_passwords()[POOLER_ADMIN_ROLE]
-        verifier = quote_literal(session.compute_verifier(POOLER_ADMIN_ROLE, password))
+        """Create the role, without privileges, with which a gateway renews its lease itself."""
+        password = self._get_passwords()[LEASE_ROLE]
+        verifier = quote_literal(session.compute_verifier(LEASE_ROLE, password))
         with contextlib.suppress(SqlError):  # It exists.
-            await session.execute(f"CREATE ROLE {POOLER_ADMIN_ROLE}")
+            await session.execute(f"CREATE ROLE {LEASE_ROLE}")
         await session.commit_durably(
-            f"ALTER ROLE {POOLER_ADMIN_ROLE} LOGIN PASSWORD {verifier} "
+            f"ALTER ROLE {LEASE_ROLE} LOGIN PASSWORD {verifier} "
             f"CONNECTION LIMIT {MAX_DIRECT_CONNECTIONS}"
         )

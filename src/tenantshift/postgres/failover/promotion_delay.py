@@ -1,4 +1,4 @@
-"""Makes each promotion of a server that `up` did not start wait for the PgBouncers' leases.
+"""Makes each promotion of a server that `up` did not start wait for the gateways' leases.
 
 PostgreSQL runs `recovery_end_command` after a standby has stopped streaming, and before it accepts
 a write, whichever tool promotes it. A lease starts before a synchronous commit, which the standby
@@ -20,7 +20,7 @@ from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.sql.settings_check import SettingsManager, read_settings_manager
-from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE, PRIMARY_LEASE_SECONDS
+from tenantshift.protocol.postgres import LEASE_ROLE, PRIMARY_LEASE_SECONDS
 from tenantshift.protocol.problems import Problem
 
 SETTING = "recovery_end_command"
@@ -72,8 +72,8 @@ class PromotionDelayMonitor:
         error = self._confirmer.role_error
         problem = Problem(
             kind="lease_role_missing",
-            message=f"PgBouncer cannot renew its lease while no agent runs: {error}",
-            next_step=f"remove that cause, so that the agent can provide {POOLER_ADMIN_ROLE}",
+            message=f"a gateway cannot renew its lease while no agent runs: {error}",
+            next_step=f"remove that cause, so that the agent can provide {LEASE_ROLE}",
         )
         self._problems.set_problems("lease_role", [problem] if error else [])
         await self._check_instances()
@@ -104,7 +104,7 @@ class PromotionDelayMonitor:
                     return Problem(
                         kind="promotion_delay_missing",
                         message=f"the {SETTING} of the standby {address} does not begin with "
-                        f"`{DELAY_COMMAND}`, so PgBouncer could read old data after its promotion, "
+                        f"`{DELAY_COMMAND}`, so a gateway could read old data after its promotion, "
                         "and queues this server's transactions",
                         next_step=manager.describe_recovery_change(SETTING, command),
                         is_critical=True,

@@ -9,8 +9,8 @@ from typing import Any
 
 from tenantshift.postgres.sql.hosts import PrimaryHost
 from tenantshift.protocol.commands import ServerRequest
+from tenantshift.protocol.gateways import ConfirmPrimary, PrimaryConfirmation
 from tenantshift.protocol.membership import ServerAssignment
-from tenantshift.protocol.poolers import ConfirmPrimary, PrimaryConfirmation
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS, GetPrimaryAddress, PrimaryAddress
 
 

@@ -8,6 +8,7 @@ out. The export's own sessions are already connected and never need to reconnect
 import contextlib
 from collections.abc import Sequence
 
+from tenantshift.postgres.fencing.advisory_locks import HOLDER_DESCRIPTION_QUERY, MAY_END_HOLDERS
 from tenantshift.postgres.fencing.hba_rules import remove_rejection
 from tenantshift.postgres.fencing.login_block import LoginBlock
 from tenantshift.postgres.sql.quoting import quote_literal
@@ -31,6 +32,7 @@ FROM pg_stat_activity
 WHERE datname = {database} AND pid <> ALL({own_pids}) AND backend_type = 'client backend'
     AND xact_start < {started_before}
     AND NOT (wait_event IS NOT DISTINCT FROM 'advisory' AND pg_blocking_pids(pid) && {own_pids})
+    AND NOT (wait_event IS NOT DISTINCT FROM 'advisory' AND backend_xid IS NULL AND {may_end})
 """
 _PREPARED_TRANSACTIONS_QUERY = """
 SELECT format('prepared transaction %L is unresolved', gid) FROM pg_prepared_xacts
@@ -88,13 +90,15 @@ END LOOP;
 IF (SELECT datallowconn FROM pg_database WHERE datname = target) THEN
     RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = 'the database was opened again';
 END IF;
+blocker := ({{holder_query}});
+IF blocker IS NOT NULL THEN RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = blocker; END IF;
 deadline := clock_timestamp() + make_interval(secs => 2 * {{grace_seconds}});
 {_TERMINATE_SESSIONS}
 blocker := ({{prepared_query}} LIMIT 1);
 IF blocker IS NOT NULL THEN RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = blocker; END IF;
 """
 _PREPARED_REMEDY = (
-    "; a cutover also holds COMMIT PREPARED in PgBouncer, so suspend two-phase commits for the move"
+    "; a cutover also holds COMMIT PREPARED in a gateway, so suspend two-phase commits for the move"
 )
 _FROZEN_QUERY = "SELECT FROM tenantshift.databases WHERE name = %s AND is_frozen"
 
@@ -107,6 +111,7 @@ class Fence:
         self._literals = {
             "database": quote_literal(database),
             "own_pids": f"ARRAY{list(own_pids)}::int[]",
+            "may_end": MAY_END_HOLDERS.format(database=quote_literal(database)),
         }
 
     def _build_block(self, statements: str) -> str:
@@ -120,6 +125,7 @@ class Fence:
         """Return once nothing can write. Call `unblock_writes` after an error too.
 
         Transactions that are already open get `grace_seconds` to end, and are never terminated.
+        A session that then holds an advisory lock causes `UnavailableError`.
         Sessions then get twice as long to exit.
         With `awaits_lock`, an own session must first acquire an advisory lock in `grace_seconds`.
         """
@@ -127,6 +133,7 @@ class Fence:
             access_statements=self._build_access_statements(is_allowed=False),
             transactions_query=self._format_query(_TRANSACTIONS_QUERY, "blocked_at"),
             prepared_query=self._format_query(_PREPARED_TRANSACTIONS_QUERY, "'infinity'"),
+            holder_query=HOLDER_DESCRIPTION_QUERY.format(**self._literals),
             grace_seconds=grace_seconds,
         )
         if awaits_lock:

@@ -118,7 +118,7 @@ class PatroniReplica:
                 writer.write(APPROVAL)
 
     async def _check_promotion(self, reader: asyncio.StreamReader) -> bool:
-        """Once the rules approve, the old primary can renew no PgBouncer's lease. Those that it
+        """Once the rules approve, the old primary can renew no gateway's lease. Those that it
         has granted must expire before a direct client can write to the new one. Each began
         before a commit that this instance has, so before its WAL stopped growing.
         """

@@ -24,6 +24,7 @@ from tenantshift.postgres.lifecycle.usage import UsageTracker
 from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError, SqlBusyError
+from tenantshift.postgres.state.gateway_client import GatewayClient
 from tenantshift.postgres.state.names import (
     DatabaseEntry,
     DatabaseNames,
@@ -31,7 +32,6 @@ from tenantshift.postgres.state.names import (
     format_partial_name,
 )
 from tenantshift.postgres.state.ownership import build_ownership_statement
-from tenantshift.postgres.state.pooler_client import PoolerClient
 from tenantshift.protocol.commands import CopyEntry
 from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
 from tenantshift.protocol.postgres import OWNER_ROLE, ROW_TABLE, estimate_seeded_footprint
@@ -89,9 +89,9 @@ class DatabaseLifecycle:
         names: DatabaseNames,
         usage: UsageTracker,
         get_passwords: Callable[[], Mapping[str, str]],
-        poolers: PoolerClient,
+        gateways: GatewayClient,
     ) -> None:
-        self._poolers = poolers
+        self._gateways = gateways
         self._server = server
         self._service = service
         self._ledger = ledger
@@ -161,7 +161,7 @@ class DatabaseLifecycle:
             if await names.is_replaced(copy):
                 logger.warning("replaced_database_kept", database=names.get_name(copy))
             elif entry.keep_data and not is_half_created:
-                await fence_routes(self._server, self._poolers, copy, names.get_name(copy))
+                await fence_routes(self._server, self._gateways, copy, names.get_name(copy))
                 await self._restore_name(copy)
             elif not entry.is_kept and await self.partial_imports.is_last_copy(copy):
                 await self._rename_database(copy, format_partial_name(copy), is_allowed=False)

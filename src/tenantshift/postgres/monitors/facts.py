@@ -79,7 +79,7 @@ def _check_owners(
     rows: list[tuple[str, bool, bool | None]], roles_with_password: Container[str]
 ) -> Iterator[Finding]:
     for role, is_ordinary, has_scram_hash in rows:
-        problem = f'the database owner "{role}" cannot log in to PgBouncer'
+        problem = f'the database owner "{role}" cannot log in to a gateway'
         if not is_ordinary:
             fix = "replace it in the connection URL with a login role that is not a superuser"
             yield Finding("warning", f"{problem}, because it is SUPERUSER or NOLOGIN", fix)

@@ -25,12 +25,12 @@ from tenantshift.postgres.schema.libraries import check_preloaded_libraries
 from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.schema.tablespaces import read_used_tablespaces
-from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
+from tenantshift.postgres.state.pool_modes import PoolModes
 from tenantshift.postgres.transfer.trial_restore import TrialRestorer
 from tenantshift.protocol import preflight
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
-from tenantshift.protocol.poolers import POOL_MODE_SETTING, PoolMode
+from tenantshift.protocol.gateways import PoolMode
 from tenantshift.protocol.postgres import Finding
 from tenantshift.protocol.types import CopyRole
 
@@ -52,7 +52,8 @@ class _Requirements(Struct, frozen=True):
 
 
 class Preflight:
-    def __init__(self, driver: PostgresDriver) -> None:
+    def __init__(self, driver: PostgresDriver, pool_modes: PoolModes) -> None:
+        self._pool_modes = pool_modes
         self._driver = driver
         self._server = driver.server
         self._trials = TrialRestorer(driver.server, driver.usage, driver.templates)
@@ -81,7 +82,8 @@ class Preflight:
             with contextlib.closing(await self._server.open_session(database)) as session:
                 features = await read_required_features(session)
                 findings = await self._find_source_problems(session, database)
-                cause = await _find_disconnection_cause(self._server, database)
+                is_session = await self._pool_modes.read_mode(database) is PoolMode.SESSION
+                cause = "it has session pooling" if is_session else None
                 if not include_requirements:
                     return preflight.DatabaseFacts(findings, features, disconnection_cause=cause)
                 requirements = await self._read_requirements(session, database, features)
@@ -164,13 +166,6 @@ class Preflight:
                 accepted = accepted | {name} if request.is_accepted else accepted - {name}
                 await unsupported.store_accepted_differences(session, database, accepted)
         return sorted(accepted)
-
-
-async def _find_disconnection_cause(server: PostgresServer, database: str) -> str | None:
-    settings = (await read_properties(server, database)).settings.get("", [])
-    if f"{POOL_MODE_SETTING}={PoolMode.SESSION}" in settings:
-        return "it has session pooling"
-    return None
 
 
 def _describe_refusal(error: RefusedError) -> Finding:

@@ -11,7 +11,7 @@ from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.state.standbys import StandbyMonitor
 from tenantshift.protocol.commands import RevokeImport
 from tenantshift.protocol.errors import StaleEpochError
-from tenantshift.protocol.poolers import TIMELINE_QUERY
+from tenantshift.protocol.gateways import TIMELINE_QUERY
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import CopyId, CopyRole, MoveParameters
 

@@ -95,15 +95,16 @@ class PostgresDriver:
         self.get_passwords = get_passwords
         self.store = store
         self.standbys = standbys
+        self.gateways = context.gateways
         self.ledger = store.ledger
         self.server = server = context.server
         self.names = DatabaseNames(server, self.ledger)
         self.conversion_check = ConversionCheck(self.names, get_connection_parameters)
         self.usage = UsageTracker(server)
         self.lifecycle = DatabaseLifecycle(
-            server, service, self.ledger, self.names, self.usage, get_passwords, context.poolers
+            server, service, self.ledger, self.names, self.usage, get_passwords, context.gateways
         )
-        pacer = ImportPacer(server, self.usage.has_traffic, context.poolers.measure_round_trip)
+        pacer = ImportPacer(server, self.usage.has_traffic, context.gateways.measure_round_trip)
         self.templates = TemplateCache(server, self.ledger, self.usage, pacer)
         self._checkpointer = ImportCheckpointer(server, self.usage)
         self._export_context = context
@@ -133,7 +134,7 @@ class PostgresDriver:
             server,
             self.names,
             self.lifecycle.roles,
-            context.poolers,
+            context.gateways,
             partial(Import, self._import_context),
         )
         self._outgoing: dict[CopyId, OutgoingMove] = {}  # by the target's copy

@@ -10,8 +10,8 @@ from tenantshift.postgres.access.transfer import AccessImport, ProvideAccess
 from tenantshift.postgres.moves.copy_engine import CopyTarget
 from tenantshift.postgres.sql.catalog_text import refuse_invalid_text
 from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.gateway_client import GatewayClient
 from tenantshift.postgres.state.names import DatabaseNames
-from tenantshift.postgres.state.pooler_client import PoolerClient
 from tenantshift.postgres.transfer.imports import build_interruption_error
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.protocol.commands import FreezePoint
@@ -25,7 +25,7 @@ class IncomingContext:
     server: PostgresServer
     names: DatabaseNames
     roles: RoleRegistry
-    poolers: PoolerClient
+    gateways: GatewayClient
     start_copy: Callable[[CopyId, bytes], CopyTarget]
     """Takes the target's copy and the source's transfer ID."""
 
@@ -44,7 +44,7 @@ class IncomingMove:
         names = [*(role.name for role in request.access.roles.roles), *request.access.logins]
         refuse_invalid_text(" ".join(names), "the name of one of the tenant's roles")
         if self._access is None:
-            hba = HbaCheck(context.server, context.poolers, request.move)
+            hba = HbaCheck(context.server, context.gateways, request.move)
             self._access = AccessImport(
                 context.server, context.names, context.roles, hba, self._copy
             )

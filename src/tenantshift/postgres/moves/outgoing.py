@@ -54,7 +54,7 @@ class OutgoingMove:
         self._has_failed_check = True
         await self._source.catch_up(report_progress, not (is_paused or had_failed_check))
         await context.standbys.confirm_cutover(ServerClient(context.exports.network), move.target)
-        await self.access.prepare_cutover(await context.exports.poolers.prepare_cutover(move))
+        await self.access.prepare_cutover(await context.exports.gateways.prepare_cutover(move))
         self.property_digest = await read_property_digest(self._server, database)
         self._has_failed_check = False
         if had_failed_check and not is_paused:

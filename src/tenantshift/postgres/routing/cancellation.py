@@ -1,4 +1,4 @@
-"""The agent's side of a cancel request through PgBouncer.
+"""The agent's side of a cancel request through a gateway.
 
 See journal/design/cancelled-commits.md.
 """
@@ -8,7 +8,7 @@ import asyncio
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.protocol.cancellation import CANCELLATION_TIMEOUT_SECONDS, ConfirmCancellation
 from tenantshift.protocol.errors import NotPrimaryError, UnavailableError
-from tenantshift.protocol.poolers import TIMELINE_QUERY
+from tenantshift.protocol.gateways import TIMELINE_QUERY
 from tenantshift.protocol.postgres import CONFIRM_PRIMARY
 
 POLL_INTERVAL_SECONDS = 0.01

@@ -1,58 +1,33 @@
-"""Tells routers and sidecars where the server's copies are, and who may log in."""
+"""Tells routers, gateways and orchestrators where the server's copies are."""
 
 import asyncio
+import math
 from typing import NamedTuple
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.failover.primary_lease import PrimaryConfirmer
 from tenantshift.postgres.moves.driver import PostgresDriver
-from tenantshift.postgres.routing.shard_directories import ShardDirectories, read_pool_modes
-from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.state.ownership import OWNER_EXPRESSION
+from tenantshift.postgres.state.pool_modes import STORED_MODE_EXPRESSION, PoolModes
 from tenantshift.protocol import postgres
 from tenantshift.protocol.errors import StaleEpochError, UnavailableError
-from tenantshift.protocol.names import validate_name
-from tenantshift.protocol.poolers import (
-    POOL_MODE_SETTING,
-    BusyBackend,
-    EndIdleBackends,
-    GetBusyBackends,
+from tenantshift.protocol.gateways import (
     GetLeaseDatabase,
-    ListIdleBackends,
+    PoolMode,
     SetPoolMode,
 )
+from tenantshift.protocol.names import validate_name
 from tenantshift.protocol.types import CopyId, CopyRole, Redirect
 
 MAX_CONCURRENT_QUERIES = 2
 """Each query takes a connection, and every app server asks at once during a cutover."""
+TIMELINE_MAX_AGE_SECONDS = 0.4
 
 _DATABASES_QUERY = f"""
-SELECT tenant, epoch, oid, name, pg_get_userbyid({OWNER_EXPRESSION})
+SELECT tenant, epoch, oid, name, pg_get_userbyid({OWNER_EXPRESSION}), {STORED_MODE_EXPRESSION}
 FROM unnest(%s::text[], %s::bigint[]) copies(tenant, epoch)
 JOIN tenantshift.databases USING (tenant, epoch) JOIN pg_database d ON datname = name
-"""
-# Between two pipelined batches, a backend is idle without a wait event. A session that has
-# prepared a transaction must still resolve it, because the fence waits for that.
-_BUSY_BACKENDS_QUERY = r"""
-SELECT pid, wait_event IS NOT DISTINCT FROM 'ClientRead', coalesce(xact_start::text, ''),
-    wait_event IS NOT DISTINCT FROM 'advisory'
-FROM pg_stat_activity
-WHERE pid = ANY(%s::int[]) AND state <> 'disabled' AND CASE
-    WHEN state <> 'idle' OR wait_event IS NULL THEN true
-    WHEN datname IN (SELECT database FROM pg_prepared_xacts) THEN query ~* 'prepare\s+transaction'
-END
-"""
-# An idle backend that is not in ClientRead may still be sending its reply.
-_IDLE_TERMINATION_QUERY = """
-SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-WHERE datname = %s AND pid = ANY(%s::int[]) AND state = 'idle' AND wait_event = 'ClientRead'
-"""
-_LOCK_HOLDERS_QUERY = "SELECT DISTINCT pid FROM pg_locks WHERE locktype = 'advisory' AND granted"
-# The last column is true for a session that only waits to become a holder, as in a leader election.
-_LOCK_WAITERS_QUERY = """
-SELECT pid, pg_blocking_pids(pid), backend_xid IS NULL AND query ~* 'pg_advisory_lock'
-FROM pg_stat_activity WHERE datname = %s AND wait_event = 'advisory'
 """
 
 
@@ -60,10 +35,13 @@ class _Database(NamedTuple):
     oid: int
     name: str
     owner: str
+    stored_pool_mode: str | None
 
 
 class Directory:
-    def __init__(self, driver: PostgresDriver, service: ServerService) -> None:
+    def __init__(
+        self, driver: PostgresDriver, service: ServerService, pool_modes: PoolModes
+    ) -> None:
         self._driver = driver
         self._service = service
         self._server = driver.server
@@ -71,13 +49,18 @@ class Directory:
         self._names = driver.names
         self._query_slots = asyncio.Semaphore(MAX_CONCURRENT_QUERIES)
         self.confirmer = PrimaryConfirmer(driver.server, driver.get_passwords)
-        self.shards = ShardDirectories(
-            driver.server, self._list_locations, driver.get_committed_position, driver.get_passwords
-        )
+        self._pool_modes = pool_modes
+        self._timeline_lock = asyncio.Lock()
+        self._timeline_read_at = -math.inf
 
     async def locate_database(
         self, request: postgres.LocateDatabase
     ) -> postgres.OwnedLocation | Redirect:
+        return (await self.locate_with_pool_mode(request))[0]
+
+    async def locate_with_pool_mode(
+        self, request: postgres.LocateDatabase
+    ) -> tuple[postgres.OwnedLocation | Redirect, PoolMode]:
         copy = request.copy
         # The OID and the owner are the same before and after the activation.
         databases, *_ = await gather_all(
@@ -85,13 +68,15 @@ class Directory:
         )
         assert databases is not None
         database = databases.get(copy)
+        pool_mode = self._pool_modes.parse_mode(database.stored_pool_mode if database else None)
         await self._driver.wait_for_cutover(copy)
         if redirect := self._ledger.find_redirect(copy.tenant, copy.epoch):
-            return redirect
-        self._require_active(copy)
+            return redirect, pool_mode
+        self.require_active(copy)
         if database is None:
             raise UnavailableError(f"the database of copy {copy} is missing")
-        return postgres.OwnedLocation(self._get_location(copy, database.oid), database.owner)
+        location = self._get_location(copy, database.oid)
+        return postgres.OwnedLocation(location, database.owner), pool_mode
 
     async def _activate_copy(self, request: postgres.LocateDatabase) -> None:
         if request.token and self._ledger.state.get_role(request.copy) is CopyRole.PREPARED:
@@ -99,7 +84,7 @@ class Directory:
 
     async def _read_timeline(self) -> None:
         if not self.confirmer.is_timeline_read:
-            await self._refresh_timeline()
+            await self.refresh_timeline()
 
     async def get_primary_address(
         self, request: postgres.GetPrimaryAddress
@@ -109,90 +94,53 @@ class Directory:
 
     async def create_row_table(self, request: postgres.CreateRowTable) -> None:
         await self._driver.wait_for_cutover(request.copy)
-        self._require_active(request.copy)
+        self.require_active(request.copy)
         table = validate_name("table", request.table)
         await self._driver.lifecycle.create_row_table(request.copy, table)
 
     async def get_directory(
         self, request: postgres.GetDatabaseDirectory
-    ) -> postgres.DatabaseDirectory | None:
-        directory = await self.shards.get_directory(request.shard_index, request.shard_count)
-        return None if directory.version == request.known_version else directory
-
-    async def _refresh_timeline(self) -> None:
-        async with self._query_slots:
-            await self.confirmer.refresh_timeline()
-
-    async def _list_locations(self) -> dict[str, postgres.DatabaseLocation]:
-        await self._refresh_timeline()
+    ) -> postgres.DatabaseDirectory:
+        await self.refresh_timeline()
         databases = await self._read_databases(list(self._ledger.state.copies))
         oids = {copy: database.oid for copy, database in databases.items()}
-        return {
+        locations = {
             copy.tenant: self._get_location(copy, oids.get(copy, 0))
             for copy, entry in self._ledger.state.copies.items()
             if entry.role is CopyRole.ACTIVE
         }
+        return postgres.DatabaseDirectory(locations)
+
+    async def refresh_timeline(self) -> None:
+        """Notice the server's first standby. Concurrent callers share one query."""
+        async with self._timeline_lock:
+            now = asyncio.get_running_loop().time()
+            if now - self._timeline_read_at > TIMELINE_MAX_AGE_SECONDS:
+                await self.confirmer.refresh_timeline()
+                self._timeline_read_at = now
 
     async def set_pool_mode(self, request: SetPoolMode) -> None:
-        self._require_active(request.copy)
-        database = quote_identifier(self._names.get_name(request.copy))
-        setting = f"{POOL_MODE_SETTING} = {quote_literal(request.pool_mode)}"
-        async with self._server.borrow_session() as session:
-            await session.commit_durably(f"ALTER DATABASE {database} SET {setting}")
-        self.shards.invalidate()
+        self.require_active(request.copy)
+        database = self._names.get_name(request.copy)
+        await self._pool_modes.store_mode(database, request.pool_mode, request.ends_lock_holders)
+        await self._driver.gateways.refresh_tenant(request.copy)
 
     async def get_connection_details(
         self, request: postgres.GetConnectionDetails
     ) -> dict[str, postgres.ConnectionDetails]:
         databases = await self._read_databases(request.copies)
-        async with self._query_slots:
-            pool_modes = await read_pool_modes(self._server)
         return {
             copy.tenant: postgres.ConnectionDetails(
                 database.owner,
-                pool_modes.get(database.oid),
+                self._pool_modes.parse_mode(database.stored_pool_mode),
                 self._names.get_entry(copy).decode_origin(),
             )
             for copy, database in databases.items()
         }
 
     async def get_lease_database(self, request: GetLeaseDatabase) -> str | None:
-        await self._refresh_timeline()
+        await self.refresh_timeline()
         return self._server.maintenance_database if self.confirmer.timeline else None
-
-    async def list_idle_backends(self, request: ListIdleBackends) -> list[int]:
-        query = "SELECT pid FROM pg_stat_activity WHERE pid = ANY(%s::int[]) AND state = 'idle'"
-        async with self._query_slots:
-            return await self._server.fetch_column(query, request.pids)
-
-    async def get_busy_backends(self, request: GetBusyBackends) -> dict[int, BusyBackend]:
-        async with self._query_slots:
-            rows = await self._server.fetch_rows(_BUSY_BACKENDS_QUERY, request.pids)
-        return {pid: BusyBackend(*fields) for pid, *fields in rows}
-
-    async def end_idle_backends(self, request: EndIdleBackends) -> None:
-        database = self._names.get_name(request.copy)
-        async with self._query_slots:
-            if await self._can_end_lock_holders(request, database):
-                pids = set(request.pids)
-            elif pids := set(request.queued_pids):
-                pids.difference_update(await self._server.fetch_column(_LOCK_HOLDERS_QUERY))
-            if pids:
-                await self._server.fetch_rows(_IDLE_TERMINATION_QUERY, database, list(pids))
-
-    async def _can_end_lock_holders(self, request: EndIdleBackends, database: str) -> bool:
-        """A holder that does not block a waiting transaction may hold the lock of its job."""
-        rows = await self._server.fetch_rows(_LOCK_WAITERS_QUERY, database)
-        blockers = {pid: set(request.pids).intersection(pids) for pid, pids, _ in rows}
-        if not (blockers.keys() >= set(request.other_pids) and any(blockers.values())):
-            return False
-        candidates = {pid for pid, _, is_candidate in rows if is_candidate}
-        if not (transaction_pids := set(request.other_pids) - candidates):
-            return True
-        holders = set(request.pids).intersection(
-            await self._server.fetch_column(_LOCK_HOLDERS_QUERY)
-        )
-        return all(holders <= blockers[pid] for pid in transaction_pids)
 
     async def get_release_name(self, request: postgres.GetReleaseName) -> str:
         return await self._driver.lifecycle.get_release_name(request.copy)
@@ -215,7 +163,7 @@ class Directory:
             rows = await self._server.fetch_rows(_DATABASES_QUERY, tenants, epochs)
         return {CopyId(tenant, epoch): _Database(*fields) for tenant, epoch, *fields in rows}
 
-    def _require_active(self, copy: CopyId) -> None:
+    def require_active(self, copy: CopyId) -> None:
         if self._ledger.state.get_role(copy) is not CopyRole.ACTIVE:
             raise StaleEpochError(f"the server has no active copy {copy}")
 

@@ -15,7 +15,7 @@ from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError, UnavailableError
-from tenantshift.protocol.postgres import CONSOLE_DATABASE, DatabaseOrigin
+from tenantshift.protocol.postgres import DatabaseOrigin
 from tenantshift.protocol.types import CopyId
 
 TEMPLATE_PREFIX = "tenantshift_template_"
@@ -71,7 +71,7 @@ def parse_database_name(name: str) -> CopyId | None:
 
 def check_tenant_name(copy: CopyId) -> None:
     """A database with a template's name would be dropped as one."""
-    if copy.tenant == CONSOLE_DATABASE or f"{copy.tenant}_".startswith(TEMPLATE_PREFIX):
+    if f"{copy.tenant}_".startswith(TEMPLATE_PREFIX):
         raise InvalidRequestError(f"the name {copy.tenant} is reserved on PostgreSQL: use another")
 
 

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, field
 
+from tenantshift.protocol.gateways import PoolMode
 from tenantshift.protocol.postgres import format_password_key
 from tenantshift.runtime.settings import ProcessSettings
 
@@ -32,6 +33,9 @@ class AgentSettings(ProcessSettings, frozen=True, kw_only=True):
     max_retained_wal_bytes: Annotated[
         int, Meta(gt=0, description="a move whose replication slot retains more rolls back")
     ] = DEFAULT_MAX_RETAINED_WAL_BYTES
+    default_pool_mode: Annotated[
+        PoolMode | None, Meta(description="mode of tenants that store none; default: session")
+    ] = None
     hooks: Annotated[
         dict[str, tuple[str, ...]], Meta(description="JSON object of argv lists by hook name")
     ] = field(default_factory=dict)

@@ -10,14 +10,16 @@ import structlog
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.driver import ProgressCallback
+from tenantshift.postgres.fencing.advisory_locks import AdvisoryLocks
 from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.lifecycle.usage import MIN_TENANT_RATE
 from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.settings import read_owner_settings
 from tenantshift.postgres.sql.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
-from tenantshift.postgres.state.pooler_client import PoolerClient
+from tenantshift.postgres.state.gateway_client import GatewayClient
 from tenantshift.postgres.transfer.change_stream import ChangeStream
+from tenantshift.postgres.transfer.client_pause import check_locks_are_brief, pause_clients
 from tenantshift.postgres.transfer.lock_watchdog import LockWatchdog
 from tenantshift.postgres.transfer.messages import AwaitImports, BeginCutover
 from tenantshift.postgres.transfer.reader import SourceReader
@@ -75,7 +77,7 @@ logger = structlog.get_logger()
 class ExportContext:
     server: PostgresServer
     network: Network
-    poolers: PoolerClient
+    gateways: GatewayClient
     max_retained_wal_bytes: int
 
 
@@ -104,6 +106,7 @@ class Export:
         self._server = context.server
         self._move = move
         self._database = database
+        self._locks = AdvisoryLocks(context.server, database)
         self._grace_seconds = move.max_write_pause_ms / 1000 * GRACE_FRACTION
         self._report_progress: ProgressCallback = lambda byte_count: None
         self._sender = StepSender(context.network, move, lambda count: self._report_progress(count))
@@ -126,6 +129,7 @@ class Export:
         await self._wait_for_task(self._copying)
         if blocker := await self._fence.find_long_transaction(self._grace_seconds):
             raise UnavailableError(f"the cutover waits, because {blocker}")
+        await check_locks_are_brief(self._locks, self._grace_seconds)
         self._copying = self._start_task(self._prepare_cutover(suspends_work))
         await self._wait_for_task(self._copying)
         if self._needs_stream and self._stream and not self._stream.is_started:
@@ -296,7 +300,9 @@ class Export:
         )
 
     async def _block_writes(self) -> None:
-        await self._context.poolers.pause_tenant(self._move, self._grace_seconds)
+        await pause_clients(
+            self._context.gateways, self._locks, self._move.source_copy, self._grace_seconds
+        )
         await reach_task_failpoint("postgres.after_pause")
         try:
             await gather_all(

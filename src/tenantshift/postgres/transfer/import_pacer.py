@@ -26,7 +26,7 @@ MIN_SLEEP_SECONDS = 0.001
 MAX_PREPAID_BYTES = 256 << 10
 MIN_DELAY_SECONDS = 0.001
 UNOBSERVED_ROUND_TRIP_COUNT = 2
-"""A client's request also travels to PgBouncer, and from there to the server."""
+"""A client's request also travels to a gateway, and from there to the server."""
 PROBE_INTERVAL_SECONDS = 0.01
 PROBE_IDLE_TIMEOUT_SECONDS = 2.0
 _IDLE_DECAY = 0.95  # for each probe
@@ -40,7 +40,7 @@ SELECT set_config('synchronous_commit', 'on', true),
 class ImportPacer:
     """Work is unlimited while `has_traffic` is false.
 
-    `measure_round_trip` returns the network's round trip time to PgBouncer, in seconds.
+    `measure_round_trip` returns the network's round trip time to a gateway, in seconds.
     """
 
     def __init__(

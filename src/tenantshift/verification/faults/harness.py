@@ -66,6 +66,7 @@ class FaultHarness:
         self._random = random.Random(settings.seed)
         fleet = {
             "catalog": settings.catalog,
+            "gateway": {"default_pool_mode": "transaction"},
             "server_defaults": {
                 "driver": settings.driver,
                 "max_inbound_moves": 2,

@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from enum import StrEnum
 from pathlib import Path
 
-from tenantshift.verification.checks.violation import Violation, group_by
+from tenantshift.verification.checks.violation import Violation
 from tenantshift.verification.cluster import LocalCluster, SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.faults.isolation import Isolation
@@ -47,8 +47,7 @@ class FaultRole(StrEnum):
     APP_SERVER = "app_server"
     POSTGRES_PRIMARY = "postgres_primary"
     POSTGRES_STANDBY = "postgres_standby"
-    PGBOUNCER = "pgbouncer"
-    SIDECAR = "sidecar"
+    GATEWAY = "gateway"
 
 
 _INSTANCE_ROLES = (FaultRole.POSTGRES_PRIMARY, FaultRole.POSTGRES_STANDBY)
@@ -56,7 +55,7 @@ _SERVER_ROLES = (FaultRole.PRIMARY, FaultRole.STANDBY, *_INSTANCE_ROLES)
 
 
 def is_applicable(fault: Fault, role: FaultRole, driver: str) -> bool:
-    if role in (*_INSTANCE_ROLES, FaultRole.PGBOUNCER, FaultRole.SIDECAR) and driver != "postgres":
+    if role in (*_INSTANCE_ROLES, FaultRole.GATEWAY) and driver != "postgres":
         return False
     if fault is Fault.OVERLOAD:
         return role is FaultRole.PRIMARY
@@ -90,11 +89,7 @@ class FaultInjector:
 
     def choose_process(self, role: FaultRole) -> ClusterProcess:
         if role not in _SERVER_ROLES:
-            by_role = group_by(
-                self._cluster.get_processes(),
-                lambda item: FaultRole.SIDECAR if "-sidecar-" in item.name else item.role,
-            )
-            return self._random.choice(by_role[role])
+            return self._random.choice(self._cluster.get_processes(role))
         server = self._random.choice(list(self._cluster.get_servers().values()))
         primary = self._cluster.get_primary(server["name"])
         member_names = {member["name"] for member in server["members"]}

@@ -99,7 +99,7 @@ def check_single_fault(result: FaultResult) -> Iterator[Violation]:
     """Applies to a fleet with etcd and standbys in which nothing else failed."""
     cause = f"fault={result.fault} of {result.process}"
     seconds = result.longest_write_outage_seconds
-    if result.role is not FaultRole.PGBOUNCER:  # The fleet has only one.
+    if result.role is not FaultRole.GATEWAY:  # The fleet has only one.
         seconds = max(seconds, result.longest_pooled_outage_seconds)
     # Patroni replaces a silent PostgreSQL primary only when its leader lock expires, after 20 s.
     if seconds > MAX_SINGLE_FAULT_OUTAGE_SECONDS and result.role is not FaultRole.POSTGRES_PRIMARY:

@@ -14,8 +14,7 @@ _LOCAL_PROCESS_PREFIX = "not running:"
 _ROLE_PATTERNS = {
     FaultRole.CATALOG: "catalog|is unavailable",
     FaultRole.ORCHESTRATOR: "orchestrator",
-    FaultRole.PGBOUNCER: "PgBouncer",
-    FaultRole.SIDECAR: "sidecar",
+    FaultRole.GATEWAY: "gateway",
 }
 _SYMPTOM_PATTERN = "is blocked|rolled back|has waited|made no progress|uses .* of its"
 """These name a server without naming its fault."""

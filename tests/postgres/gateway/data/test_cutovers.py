@@ -9,7 +9,7 @@ import pytest
 
 from tenantshift.gateway.data import session
 from tenantshift.gateway.interface import Rejection, get_boot_time
-from tenantshift.protocol.poolers import PoolMode
+from tenantshift.protocol.gateways import PoolMode
 from tests.postgres.support.connections import fetch_value
 from tests.postgres.support.data_plane import PASSWORD, SYNC, build_request, build_statement
 

@@ -14,8 +14,8 @@ from tenantshift.gateway.data.messages import (
 )
 from tenantshift.gateway.interface import Rejection, TlsContexts
 from tenantshift.launcher.certificates import CertificateAuthority
+from tenantshift.protocol.gateways import format_release_setting
 from tenantshift.protocol.password_hashes import derive_verifier
-from tenantshift.protocol.poolers import format_release_setting
 from tenantshift.runtime.tls import create_client_context, create_server_context
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import fetch_value

@@ -1,5 +1,5 @@
 -- Index entries must be computed with the database's TimeZone, not with the agent's.
--- SET LOCAL is needed because PgBouncer keeps the TimeZone that it saw before the setup.
+-- SET LOCAL is needed because the gateway keeps the TimeZone that it saw before the setup.
 
 -- setup
 DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET timezone = %L', current_database(), 'Australia/Sydney'); END $$;

@@ -1,0 +1,1 @@
+"""The gateway's control plane: routes, leases, cutovers and reports."""

@@ -1,0 +1,243 @@
+"""Follows one server for as long as the gateway serves one of its tenants."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from enum import Enum, auto
+from typing import Protocol
+
+from tenantshift.concurrency.periodic import PeriodicTask, run_periodic_tasks
+from tenantshift.concurrency.supervision import TaskSupervisor
+from tenantshift.gateway.control.leases import PrimaryLease
+from tenantshift.gateway.control.reachability import RETRY_INTERVAL_SECONDS, ReachabilityProbe
+from tenantshift.gateway.control.server_directory import ServerDirectory
+from tenantshift.protocol.errors import (
+    NotPrimaryError,
+    TenantshiftError,
+    UnavailableError,
+    UnreachableError,
+)
+from tenantshift.protocol.gateways import (
+    WATCH_INTERVAL_SECONDS,
+    GatewayAddress,
+    PrimaryIdentity,
+    WatchCopies,
+    WatchReply,
+)
+from tenantshift.protocol.network import Network, ReplyT, Request
+from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.routing import LookupRoutes
+from tenantshift.protocol.server_client import ServerClient
+from tenantshift.protocol.types import ServerEndpoint
+from tenantshift.router.orchestrators import OrchestratorClient
+
+REPLY_TIMEOUT_SECONDS = 1.0
+OUTAGE_INTERVAL_SECONDS = 0.1
+"""Time between polls while no agent answers, so that clients follow a failover sooner."""
+
+
+class _Answer(Enum):
+    SERVES = auto()  # the current primary
+    DEFERS = auto()  # to the other agent
+    NONE = auto()
+
+
+_PollResult = _Answer | PrimaryIdentity
+"""A `PrimaryIdentity` is from an agent that serves an earlier primary than the current one."""
+
+
+class WatchedTenant(Protocol):
+    @property
+    def epoch(self) -> int: ...
+
+    def apply_server_change(self) -> None:
+        """Use the watch's current primary and connection limit."""
+
+    def request_refresh(self) -> None:
+        """Locate the tenant again."""
+
+    def check_route_cache(self) -> None:
+        """Locate the tenant again if the route feed has another route."""
+
+
+@dataclass(frozen=True)
+class WatchContext:
+    network: Network
+    orchestrators: OrchestratorClient
+    directory: ServerDirectory
+    supervisor: TaskSupervisor
+    gateway: GatewayAddress
+    get_lease_parameters: Callable[[], Mapping[str, str]]
+
+
+class WatchedPrimary:
+    """One run of a PostgreSQL primary, with its lease."""
+
+    def __init__(
+        self,
+        context: WatchContext,
+        get_endpoint: Callable[[], ServerEndpoint],
+        state: PrimaryIdentity,
+    ) -> None:
+        self.state = state
+        self.lease = PrimaryLease(
+            context.network, get_endpoint, context.get_lease_parameters, state
+        )
+        self.probe = ReachabilityProbe(get_endpoint().name, state.host, state.port)
+        name = f"probing {state.host}:{state.port}"
+        probing = PeriodicTask(name, RETRY_INTERVAL_SECONDS, self.probe.probe_if_due)
+        tasks = [probing, *self.lease.list_tasks()]
+        self._task = asyncio.create_task(run_periodic_tasks(context.supervisor, tasks))
+
+    def close(self) -> None:
+        self._task.cancel()
+        self.lease.close()
+
+    def is_described_by(self, new: PrimaryIdentity) -> bool:
+        """Return whether `new` differs at most in its agent, or in having a standby."""
+        old = self.state
+        is_same_run = (old.host, old.port, old.start_time) == (new.host, new.port, new.start_time)
+        return is_same_run and (old.timeline == new.timeline or 0 in (old.timeline, new.timeline))
+
+
+class ServerWatch:
+    """Polls each agent separately, because during a partition one may serve an old primary."""
+
+    def __init__(self, context: WatchContext, endpoint: ServerEndpoint) -> None:
+        self._context = context
+        self.located_endpoint = endpoint
+        self.tenants: dict[str, WatchedTenant] = {}
+        self.primary: WatchedPrimary | None = None
+        self.max_backend_count: int | None = None
+        self.latest_tenant = ""
+        """The tenant that was last located here. Its route lookup returns the server's agents."""
+        self.used_at = 0.0
+        self._client = ServerClient(context.network)
+        self._serving_address: str | None = None
+        self._polls: dict[str, asyncio.Task[None]] = {}  # by address
+        self._results: dict[str, _PollResult] = {}  # by address, since the last examination
+        self._earlier_primary: tuple[str, PrimaryIdentity] | None = None
+        description = f"following the agents of {endpoint.name}"
+        polling = context.supervisor.repeat_action(description, self._start_polls)
+        self._task = asyncio.create_task(polling)
+
+    def close(self) -> None:
+        for task in (self._task, *self._polls.values()):
+            task.cancel()
+        if self.primary:
+            self.primary.close()
+
+    def get_endpoint(self) -> ServerEndpoint:
+        return self._context.directory.get_current_endpoint(self.located_endpoint)
+
+    def list_problems(self) -> Iterator[Problem]:
+        if self.primary and self.tenants:
+            yield from self.primary.lease.list_problems()
+            yield from self.primary.probe.list_problems()
+
+    def accept_primary(
+        self, state: PrimaryIdentity, max_backend_count: int | None = None
+    ) -> WatchedPrimary:
+        """Adopt an agent's report. Raises `UnavailableError` if its primary is superseded."""
+        directory, endpoint, primary = self._context.directory, self.get_endpoint(), self.primary
+        if primary and primary.is_described_by(state):
+            if is_changed := state.order > primary.state.order:
+                primary.state = state
+                primary.lease.set_timeline(state.timeline)
+        elif state.order < directory.get_primary_order(endpoint):
+            raise UnavailableError(
+                f"the primary {state.host}:{state.port} of {endpoint.name} has been superseded"
+            )
+        else:
+            if primary:
+                primary.close()
+            self.primary = primary = WatchedPrimary(self._context, self.get_endpoint, state)
+            is_changed = True
+        if is_changed or max_backend_count not in (None, self.max_backend_count):
+            directory.set_primary_order(endpoint, primary.state.order)
+            self.max_backend_count = max_backend_count or self.max_backend_count
+            for tenant in list(self.tenants.values()):
+                tenant.apply_server_change()
+        return primary
+
+    async def call_agent(self, request: Request[ReplyT], timeout_seconds: float) -> ReplyT:
+        """Send `request` to the agent of the current primary, or else to any that serves."""
+        if address := self._serving_address:
+            try:
+                return await self._context.network.call(address, request, timeout_seconds)
+            except (NotPrimaryError, UnreachableError):
+                self._serving_address = None
+        return await self._client.call(self.get_endpoint(), request, timeout_seconds)
+
+    async def fetch_primary(self, timeout_seconds: float) -> WatchedPrimary:
+        reply = await self.call_agent(self._build_request(), timeout_seconds)
+        return self.accept_primary(reply.primary, reply.max_backend_count)
+
+    def _build_request(self) -> WatchCopies:
+        endpoint = self.located_endpoint
+        epochs = {name: tenant.epoch for name, tenant in self.tenants.items()}
+        return WatchCopies(
+            self._context.gateway, epochs, server=endpoint.name, incarnation=endpoint.incarnation
+        )
+
+    async def _start_polls(self) -> None:
+        endpoint = self.get_endpoint()
+        if self._results.keys() >= set(endpoint.addresses):
+            results, self._results = self._results, {}
+            await self._examine_results({item: results[item] for item in endpoint.addresses})
+        request = self._build_request()
+        for address in set(endpoint.addresses) - self._polls.keys():
+            self._polls[address] = asyncio.create_task(self._poll_agent(request, address))
+        await asyncio.sleep(OUTAGE_INTERVAL_SECONDS)
+        if self._serving_address:
+            await asyncio.sleep(WATCH_INTERVAL_SECONDS - OUTAGE_INTERVAL_SECONDS)
+
+    async def _poll_agent(self, request: WatchCopies, address: str) -> None:
+        result: _PollResult
+        try:
+            reply = await self._context.network.call(address, request, REPLY_TIMEOUT_SECONDS)
+        except TenantshiftError as error:
+            result = _Answer.DEFERS if isinstance(error, NotPrimaryError) else _Answer.NONE
+        else:
+            result = self._apply_reply(request, reply)
+        finally:
+            del self._polls[address]
+        self._results[address] = result
+        if result is _Answer.SERVES:
+            self._serving_address = address
+        elif self._serving_address == address:
+            self._serving_address = None
+
+    def _apply_reply(self, request: WatchCopies, reply: WatchReply) -> _PollResult:
+        try:
+            self.accept_primary(reply.primary, reply.max_backend_count)
+        except UnavailableError:
+            return reply.primary
+        for name in reply.inactive_tenants:
+            if (tenant := self.tenants.get(name)) and tenant.epoch == request.epochs[name]:
+                tenant.request_refresh()
+        return _Answer.SERVES
+
+    async def _examine_results(self, results: Mapping[str, _PollResult]) -> None:
+        """Return to an earlier primary if the server and the catalog have both lost the later one.
+
+        That needs an answer from every agent, twice, and the catalog's choice of that agent.
+        """
+        previous, self._earlier_primary = self._earlier_primary, None
+        if _Answer.SERVES in results.values():
+            return
+        for tenant in list(self.tenants.values()):
+            tenant.check_route_cache()
+        earlier = [(a, state) for a, state in results.items() if isinstance(state, PrimaryIdentity)]
+        if len(earlier) == 1 and _Answer.NONE not in results.values():
+            self._earlier_primary = address, state = earlier[0]
+            if previous == earlier[0] and await self._is_primary_in_catalog(address):
+                self._context.directory.set_primary_order(self.get_endpoint(), state.order)
+
+    async def _is_primary_in_catalog(self, address: str) -> bool:
+        with contextlib.suppress(TenantshiftError):
+            request = LookupRoutes([self.latest_tenant])
+            reply = await self._context.orchestrators.call(request, REPLY_TIMEOUT_SECONDS)
+            return any(endpoint.addresses[:1] == (address,) for endpoint in reply.endpoints)
+        return False

@@ -1,0 +1,98 @@
+"""The latest announcement of each of the region's gateways. They are kept only in memory."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import xxhash
+from msgspec.structs import replace
+
+from tenantshift.protocol.gateways import AnnounceGateway, GatewayAddress
+from tenantshift.protocol.problems import Problem
+
+ANNOUNCEMENT_TIMEOUT_SECONDS = 3.0
+URL_GATEWAY_COUNT = 2
+
+
+def choose_url_gateways(gateways: Sequence[GatewayAddress], tenant: str) -> list[GatewayAddress]:
+    """Return the gateway that serves `tenant`, then a fallback, on another host if there is one.
+
+    Clients share backends only within one process, so a tenant's clients all prefer the same.
+    """
+    ranked = sorted(
+        gateways, key=lambda item: xxhash.xxh3_64_intdigest(f"{item.sql}/{tenant}".encode())
+    )
+    hosts = [item.sql.rpartition(":")[0] for item in ranked]
+    order = sorted(range(len(ranked)), key=lambda index: index > 0 and hosts[index] == hosts[0])
+    return [ranked[index] for index in order[:URL_GATEWAY_COUNT]]
+
+
+class _Announcement(NamedTuple):
+    problems: list[Problem]
+    expires_at: float
+
+
+class _PeerList(NamedTuple):
+    gateways: tuple[GatewayAddress, ...]
+    expires_at: float
+
+
+class GatewayRegistry:
+    def __init__(self) -> None:
+        self._get_time = asyncio.get_running_loop().time
+        self._announcements: dict[GatewayAddress, _Announcement] = {}
+        self._peer_lists: dict[bytes, _PeerList] = {}  # by digest
+        self._first_request_time: float | None = None
+
+    def add_announcement(self, request: AnnounceGateway) -> bool:
+        """Return whether the sender's list of gateways is known."""
+        now = self._get_time()
+        expires_at = now + ANNOUNCEMENT_TIMEOUT_SECONDS
+        self._announcements[request.gateway] = _Announcement(request.problems, expires_at)
+        known = self._peer_lists.get(request.peers_digest)
+        if not (peers := known.gateways if known else request.peers):
+            return False
+        self._peer_lists = {
+            d: item for d, item in self._peer_lists.items() if item.expires_at > now
+        }
+        self._peer_lists[request.peers_digest] = _PeerList(peers, expires_at)
+        return True
+
+    def is_starting(self) -> bool:
+        """Return whether a gateway's first announcement may still be on its way."""
+        now = self._get_time()
+        self._first_request_time = self._first_request_time or now
+        if now > self._first_request_time + ANNOUNCEMENT_TIMEOUT_SECONDS:
+            return False
+        gateways = self.list_gateways()
+        return not gateways or not self._announcements.keys() >= set(gateways)
+
+    def list_gateways(self) -> list[GatewayAddress]:
+        """Return the gateways, running or not. One is removed once no running gateway lists it."""
+        return list(dict.fromkeys(g for item in self._peer_lists.values() for g in item.gateways))
+
+    def is_running(self, gateway: GatewayAddress) -> bool:
+        announcement = self._announcements.get(gateway)
+        return announcement is not None and announcement.expires_at > self._get_time()
+
+    def list_problems(self) -> list[Problem]:
+        problems = []
+        for gateway in self.list_gateways():
+            own_problems = [_SILENCE_PROBLEM]
+            if self.is_running(gateway):
+                own_problems = self._announcements[gateway].problems
+            prefix = f"the gateway at {gateway.sql}"
+            problems += [
+                replace(item, message=f"{prefix} {item.message}", subject=gateway.sql)
+                for item in own_problems
+            ]
+        return problems
+
+
+_SILENCE_PROBLEM = Problem(
+    kind="gateway_down",
+    message="does not answer",
+    next_step="run `tenantshift up` on its host, and read its log if that fails; if the host is "
+    "lost, remove it from the fleet file and run `up` and `restart` on the other hosts",
+    is_critical=True,
+)

@@ -1,1 +1,0 @@
-"""Runs PgBouncer: a supervisor owns its configuration, and two sidecars send it the routes."""

@@ -1,1 +1,0 @@
-"""Runs one PgBouncer process for `tenantshift up`."""

@@ -1,0 +1,229 @@
+"""What SQL gateways share with agents and orchestrators."""
+
+import hashlib
+from enum import StrEnum
+
+from msgspec import Struct
+
+from tenantshift.protocol.commands import ServerRequest
+from tenantshift.protocol.network import Request
+from tenantshift.protocol.postgres import DatabaseLocation
+from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.types import CopyId, Redirect, ServerEndpoint
+
+TIMELINE_QUERY = "SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint"
+"""Fails on a standby."""
+POOL_MODE_SETTING = "tenantshift.pool_mode"
+"""A setting of the tenant's database, so moves, standbys and backups carry it."""
+END_LOCK_HOLDERS_SETTING = "tenantshift.end_lock_holders"
+"""If this setting of the database is `on`, a cutover ends the sessions that hold advisory locks."""
+WATCH_INTERVAL_SECONDS = 0.5
+"""Time between two `WatchCopies` requests of a gateway to an agent."""
+
+
+def format_release_setting(tenant: str) -> str:
+    """Return the setting of a database that is no longer `tenant`. No gateway uses it."""
+    return f"tenantshift.released_{hashlib.sha256(tenant.encode()).hexdigest()[:16]}"
+
+
+class PoolMode(StrEnum):
+    TRANSACTION = "transaction"
+    SESSION = "session"
+
+
+class GatewayAddress(Struct, frozen=True, array_like=True):
+    sql: str
+    rpc: str
+
+
+class AnnounceGateway(Request[bool], frozen=True):
+    """A gateway's periodic report, which orchestrators keep in memory.
+
+    The reply is whether the orchestrator has the list of `peers_digest`. If it does not, the next
+    report includes `peers`.
+    """
+
+    gateway: GatewayAddress
+    problems: list[Problem]
+    peers_digest: bytes
+    peers: tuple[GatewayAddress, ...] | None  # all gateways of the region, the sender included
+
+
+class ListGateways(Request[list[GatewayAddress]], frozen=True):
+    """The running gateways in the URL of `tenant`. With None: all of the region, running or not."""
+
+    tenant: str | None
+
+
+class ServerList(Struct, frozen=True):
+    digest: bytes
+    endpoints: list[ServerEndpoint]
+
+
+class ListPostgresServers(Request[ServerList | None], frozen=True):
+    """Gateway to orchestrator. The reply is None if the list still has `known_digest`."""
+
+    known_digest: bytes
+
+
+class PrimaryIdentity(Struct, frozen=True):
+    """The fields of `DatabaseLocation` that all copies of a server share."""
+
+    host: str
+    port: int
+    generation: int
+    timeline: int
+    start_time: int
+    major_version: int
+
+    @classmethod
+    def from_location(cls, location: DatabaseLocation) -> "PrimaryIdentity":
+        return cls(*(getattr(location, name) for name in cls.__struct_fields__))
+
+    @property
+    def order(self) -> tuple[int, int]:
+        """Greater for a later primary of one server, unless the server was restored."""
+        return self.generation, self.timeline
+
+
+class WatchReply(Struct, frozen=True):
+    primary: PrimaryIdentity
+    inactive_tenants: list[str]  # whose copy in the request is not active
+    max_backend_count: int  # the gateway's share of the server's connections
+
+
+class WatchCopies(ServerRequest[WatchReply], frozen=True):
+    """Tells an agent which of its copies `gateway` serves, so that their cutovers pause it."""
+
+    gateway: GatewayAddress
+    epochs: dict[str, int]  # by tenant
+
+
+class TenantLocation(Struct, frozen=True, tag=True):
+    location: DatabaseLocation
+    pool_mode: PoolMode
+    max_backend_count: int | None = None  # as in `WatchReply`
+
+
+class LocateTenant(ServerRequest[TenantLocation | Redirect], frozen=True):
+    """`LocateDatabase` for a gateway, which the copy's cutovers then pause."""
+
+    gateway: GatewayAddress
+    copy: CopyId
+    token: bytes
+
+
+class FindActiveEpoch(ServerRequest[int | None], frozen=True):
+    """Replaces a route lookup while no orchestrator answers. None: the tenant is not here."""
+
+    tenant: str
+
+
+class LoginRefusal(StrEnum):
+    """Why the tenant's server would not admit a login."""
+
+    ADDRESS = "address"  # `pg_hba.conf` does not admit the client.
+    ROLE = "role"  # It is missing, NOLOGIN, expired, a superuser, or tenantshift's own.
+    CONNECT = "connect"  # It lacks CONNECT on the database.
+
+
+class LoginFacts(Struct, frozen=True):
+    primary: PrimaryIdentity
+    pool_mode: PoolMode
+    refusal: LoginRefusal | None
+    role_oid: int = 0
+    verifier: str | None = None
+    connection_limit: int | None = None  # the lower of the role's and the database's
+    settings_digest: str = ""  # of the settings with which a backend of this login starts
+    needs_new_backend: bool = False  # The server itself must check the gateway's address.
+
+
+class GetLoginFacts(ServerRequest[LoginFacts], frozen=True):
+    """Reads the role as it is now. Each address is an IP address, or None for a Unix socket."""
+
+    copy: CopyId
+    role: str
+    client_address: str | None
+    gateway_address: str | None  # from which the gateway connects to the primary
+    may_use_tls: bool  # on the gateway's connection to the primary
+
+
+class PauseSessions(Request[bool], frozen=True):
+    """Source to gateway: hold the tenant's new transactions until the cutover ends.
+
+    The reply is whether no transaction is open, and comes within `timeout_seconds`. The gateway
+    learns the outcome of the cutover through `LocateTenant`, and resumes by itself.
+    """
+
+    copy: CopyId
+    timeout_seconds: float
+    admitted_pids: list[int]  # These backends' sessions may each start one more transaction.
+
+
+class RefreshTenant(Request[None], frozen=True):
+    """Agent to gateway: the tenant's pool mode has changed."""
+
+    tenant: str
+
+
+class CloseCopy(Request[None], frozen=True):
+    """Agent to gateway: reply once the gateway has no connection to `copy`."""
+
+    copy: CopyId
+
+
+class ProbeServer(Request[bool], frozen=True):
+    """Fails unless the gateway reaches the agents and the primary of `server`.
+
+    The reply is whether it connects to that primary over TCP.
+    """
+
+    server: ServerEndpoint
+
+
+class LoginMethod(StrEnum):
+    """What a server requests at the start of a login."""
+
+    NONE = "none"
+    CLEARTEXT = "cleartext"
+    MD5 = "md5"
+    SASL = "sasl"
+    REJECTED = "rejected"  # also for a method that the gateway does not support
+
+
+class ProbeLogins(Request[dict[str, LoginMethod]], frozen=True):
+    """Asks a gateway how `server` answers the start of its login as each of `roles`."""
+
+    server: ServerEndpoint
+    database: str
+    roles: list[str]
+
+
+class PrimaryConfirmation(Struct, frozen=True):
+    """A synchronous commit on this primary began at most `age_seconds` before the reply."""
+
+    host: str
+    port: int
+    timeline: int
+    age_seconds: float  # infinite from an agent that does not serve this primary yet
+    maintenance_database: str
+
+
+class ConfirmPrimary(ServerRequest[PrimaryConfirmation], frozen=True):
+    """Renews a gateway's lease. Concurrent requests share one commit."""
+
+
+class GetLeaseDatabase(ServerRequest[str | None], frozen=True):
+    """Where a gateway logs in to renew its lease without agents. None: no lease is needed."""
+
+
+class SetPoolMode(ServerRequest[None], frozen=True):
+    copy: CopyId
+    pool_mode: PoolMode
+    ends_lock_holders: bool = False
+
+
+class GetRoleVersion(ServerRequest[str | None], frozen=True):
+    """The reply changes with the role. It is None if `SetRoleVerifier` would skip the role."""
+
+    role: str
