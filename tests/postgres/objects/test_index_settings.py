@@ -1,17 +1,12 @@
 """An index's functions get the application's settings, and the agents' statements do not."""
 
-import re
-
-import psycopg
 import pytest
 
-from tenantshift.postgres.schema.setting_readers import SETTING_READERS_QUERY
 from tests.postgres.objects.databases import (
     REFERENCE,
     SOURCE,
     TARGET,
     DatabasePair,
-    open_connection,
     parse_case,
 )
 
@@ -19,6 +14,13 @@ TABLE_SETUP = """
 CREATE TABLE note (id int PRIMARY KEY); INSERT INTO note SELECT generate_series(1, 3000);
 CREATE INDEX by_tag ON note (tag(id));
 """
+NESTED_PATH_SETUP = f"""-- setup
+CREATE SCHEMA private;
+CREATE FUNCTION private.get_name() RETURNS text RETURN 'private';
+CREATE FUNCTION public.get_name() RETURNS text RETURN 'public';
+CREATE FUNCTION get_suffix() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN get_name(); END';
+CREATE FUNCTION tag(int) RETURNS text IMMUTABLE SET search_path = private
+    RETURN $1 || public.get_suffix(); {TABLE_SETUP}"""
 OWNER_VALUES = {
     "statement_timeout": "1h",
     "lock_timeout": "1min",
@@ -67,6 +69,7 @@ def test_index_that_reads_the_settings_of_an_agent_keeps_its_entries(servers):
     CREATE FUNCTION get_suffix() RETURNS text LANGUAGE sql AS $$ SELECT concat({calls}) $$;
     CREATE FUNCTION tag(int) RETURNS text IMMUTABLE LANGUAGE plpgsql
         AS 'BEGIN RETURN $1 || Get_Suffix (); END'; {TABLE_SETUP}"""
+    script += "\n-- accepted differences\npublic.by_tag"  # It computes the names.
     suffix = "".join(OWNER_VALUES.values())
     move_with_late_row(servers, script, (f"0{suffix}", f"1{suffix}"))
 
@@ -83,27 +86,21 @@ def test_timeout_of_the_owner_does_not_cancel_an_index_build(servers):
 
 @pytest.mark.parametrize(
     "other_use",
-    [
-        "",
-        pytest.param(
-            "CREATE TABLE item (name text CHECK (name <> get_suffix()))",
-            marks=pytest.mark.xfail(
-                reason="nested-path", strict=True, raises=psycopg.errors.AssertFailure
-            ),
-        ),
-    ],
+    ["", "CREATE TABLE item (name text CHECK (name <> get_suffix()))"],
     ids=["nested_only", "also_direct"],
 )
 def test_nested_function_keeps_the_path_of_its_caller(servers, other_use):
     """nested-path."""
-    script = f"""-- setup
-    CREATE SCHEMA private;
-    CREATE FUNCTION private.get_name() RETURNS text RETURN 'private';
-    CREATE FUNCTION public.get_name() RETURNS text RETURN 'public';
-    CREATE FUNCTION get_suffix() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN get_name(); END';
-    CREATE FUNCTION tag(int) RETURNS text IMMUTABLE SET search_path = private
-        RETURN $1 || public.get_suffix(); {TABLE_SETUP}"""
-    move_with_late_row(servers, script + other_use, ("0private", "1private"))
+    move_with_late_row(servers, NESTED_PATH_SETUP + other_use, ("0private", "1private"))
+
+
+def test_function_that_a_build_calls_with_two_paths_is_refused(servers):
+    script = (
+        "ALTER FUNCTION get_suffix IMMUTABLE; CREATE INDEX ON note ((id::text || get_suffix()))"
+    )
+    pair = DatabasePair(servers, parse_case(NESTED_PATH_SETUP + script))
+    assert "by_tag calls public.get_suffix()" in pair.get_blocked_reason()
+    pair.assert_move_is_refused("dump", "by_tag calls public.get_suffix()")
 
 
 def test_settings_that_a_function_names_do_not_control_the_copy(servers):
@@ -139,13 +136,35 @@ def test_index_that_reads_an_unreproducible_setting_is_refused(servers, setting,
     pair.assert_move_is_refused("dump", "public.by_tag")
 
 
-@pytest.mark.xfail(reason="pgcopy-10", strict=True, raises=psycopg.errors.AssertFailure)
-def test_index_that_computes_the_name_of_an_unreproducible_setting_keeps_its_entries(servers):
+@pytest.mark.parametrize(
+    ("setup", "expression"),
+    [
+        ("", "current_setting('temp_' || 'buffers')"),
+        ("CREATE VIEW size AS SELECT current_setting('temp_buffers');", "(TABLE size)"),
+        ("CREATE VIEW size AS SELECT max(name) FROM pg_settings;", "(TABLE size)"),
+        (
+            """CREATE FUNCTION read(int) RETURNS text RETURN current_setting('temp_buffers');
+            CREATE OPERATOR ### (function = read, rightarg = int);""",
+            "(### 1)",
+        ),
+        (
+            """CREATE FUNCTION read() RETURNS text LANGUAGE plpgsql AS $$ DECLARE size text;
+            BEGIN EXECUTE 'SELECT current_' || 'setting($1)' INTO size USING 'temp_buffers';
+            RETURN size; END $$;""",
+            "read()",
+        ),
+    ],
+    ids=["computed_name", "view", "settings_view", "operator", "computed_call"],
+)
+def test_index_that_reads_a_setting_indirectly_is_refused(servers, setup, expression):
+    """pgcopy-10."""
     script = f"""-- setup
-    ALTER DATABASE :database SET temp_buffers = '9MB'; SET temp_buffers = '9MB';
-    CREATE FUNCTION tag(int) RETURNS text IMMUTABLE
-        RETURN $1 || current_setting('temp_' || 'buffers'); {TABLE_SETUP}"""
-    move_with_late_row(servers, script, ("09MB", "19MB"))
+    ALTER DATABASE :database SET temp_buffers = '9MB'; SET temp_buffers = '9MB'; {setup}
+    CREATE FUNCTION tag(int) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT $1 || {expression} $$;
+    {TABLE_SETUP}"""
+    pair = DatabasePair(servers, parse_case(script))
+    assert "public.by_tag" in pair.get_blocked_reason()
+    pair.assert_move_is_refused("dump", "public.by_tag")
 
 
 def test_index_that_only_resembles_a_reader_of_a_setting_moves(servers):
@@ -171,7 +190,7 @@ def test_function_in_a_default_argument_gets_the_path_of_the_owner(servers):
     move_with_late_row(servers, script, ("0public", "1public"))
 
 
-def test_search_for_readers_covers_many_schemas_with_equal_function_names(servers):
+def test_qualified_call_reaches_only_its_own_schema(servers):
     """schema-4. A call by name must not stand for each of those functions."""
     script = "-- setup\n" + "".join(
         f"""CREATE SCHEMA s{n}; SET search_path = s{n}; CREATE TABLE note (id int);
@@ -180,9 +199,7 @@ def test_search_for_readers_covers_many_schemas_with_equal_function_names(server
         CREATE INDEX ON note (tag(id));"""
         for n in range(200)
     )
-    pair = DatabasePair(servers, parse_case(script))
-    with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as connection:
-        plan = str(connection.execute(f"EXPLAIN ANALYZE {SETTING_READERS_QUERY}").fetchall())
-    assert all(
-        int(n) <= 200 for n in re.findall(r"Recursive Union [^']*actual \S+ rows=(\d+)", plan)
-    )
+    script += """CREATE OR REPLACE FUNCTION s7.add_one(int) RETURNS int IMMUTABLE LANGUAGE sql
+        AS $$ SELECT length(current_setting('temp_buffers')) $$"""
+    (reason,) = DatabasePair(servers, parse_case(script)).get_blocked_reason().split("\n")
+    assert "index s7.note_tag_idx" in reason

@@ -36,6 +36,8 @@ CREATE VIEW nested AS SELECT xmlserialize(CONTENT '<a/>' AS text) FROM item
     WHERE EXISTS (SELECT 'x', NULL FROM item WHERE id = 1);
 CREATE POLICY visible ON item USING (id IN (SELECT id FROM item WHERE state IN ('a')));
 ALTER TABLE item ADD later int;
+-- accepted differences
+built-in:system_user
 """
 # Each has a superuser's script, and a query that must be true on the target.
 CASES = {
@@ -184,7 +186,7 @@ def test_vacuum_during_a_read_of_a_superusers_table_rolls_no_move_back(servers):
     for index in (
         "person_fold_idx",
         "waiting",
-    ):  # Their check would plan first, and ignores errors.
+    ):  # Their check would plan first.
         servers.cluster.run_json(
             "tenant", "accept-difference", pair.tenant, f"index:public.{index}"
         )
@@ -220,6 +222,9 @@ def test_index_that_reads_a_setting_by_name_keeps_its_entries(servers, body, arg
     CREATE TABLE note (id int PRIMARY KEY); INSERT INTO note SELECT generate_series(1, 3000);
     CREATE INDEX ON note (tag(id, '{argument}'))"""
     pair = DatabasePair(servers, parse_case(script))
+    if argument:
+        assert "computes a statement or the name of a setting" in pair.get_blocked_reason()
+        pair.accept_difference("public.note_tag_idx")
     with pair.pause_before_freeze("stream") as operation_id:
         pair.write_to_tenant("INSERT INTO note VALUES (0)")
     move = pair.finish_move(operation_id)
@@ -244,6 +249,7 @@ def test_index_that_names_a_setting_in_a_default_keeps_its_entries(servers, sett
         RETURN $1 || current_setting($2);
     CREATE TABLE note AS SELECT 1 AS id; CREATE INDEX ON note (tag(id))"""
     pair = DatabasePair(servers, parse_case(script))
+    pair.accept_difference("public.note_tag_idx")  # The name of the setting is an argument.
     pair.assert_move_succeeds("dump")
     with open_connection(servers.get_conninfo(TARGET, pair.tenant)) as connection:
         connection.execute("SET enable_seqscan = off")
@@ -264,6 +270,13 @@ def test_database_whose_setting_names_an_absent_tablespace_moves(servers, settin
 def test_function_that_needs_grants_moves_under_row_security(servers):
     script = f"{PRIVATE_FUNCTION} ALTER TABLE person ENABLE ROW LEVEL SECURITY"
     DatabasePair(servers, parse_case(f"-- superuser setup\n{script}")).assert_move_succeeds("dump")
+
+
+def test_index_whose_check_lacks_a_grant_is_refused_unless_it_only_folds_text(servers):
+    script = PRIVATE_FUNCTION.replace("$1) $$", "$1) || to_tsvector($1)::text $$")
+    script += "ALTER TABLE person ENABLE ROW LEVEL SECURITY"
+    pair = DatabasePair(servers, parse_case(f"-- superuser setup\n{script}"))
+    pair.assert_move_is_refused("dump", "permission denied for function fold")
 
 
 @pytest.mark.parametrize("columns", ["LIKE event INCLUDING ALL", "id serial"])

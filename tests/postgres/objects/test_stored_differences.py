@@ -34,6 +34,22 @@ CREATE FUNCTION list_ids(int) RETURNS int[] IMMUTABLE RETURN ARRAY[$1, 0];
 CREATE TABLE sale AS SELECT 1 AS id; CREATE INDEX by_day ON sale USING gin (list_ids(id));
 CREATE OR REPLACE FUNCTION list_ids(int) RETURNS int[] IMMUTABLE RETURN ARRAY[$1];
 """
+LAST_OF_MANY_SALES = LATE_SALES.replace("generate_series(1, 150000)", "generate_series(1, 1)")
+SWAPPED_KEYS = """
+CREATE FUNCTION get_rank(int) RETURNS int IMMUTABLE RETURN $1 + 0;
+CREATE TABLE sale AS SELECT generate_series(1, 2) AS id; CREATE INDEX by_day ON sale (get_rank(id));
+CREATE OR REPLACE FUNCTION get_rank(int) RETURNS int IMMUTABLE RETURN 3 - $1;
+"""
+CAST = """
+CREATE TABLE sale (value {}); CREATE INDEX by_day ON sale ((value::text));
+SET LOCAL {}; INSERT INTO sale VALUES ({});
+"""
+# Only the check disables sequential scans.
+FAILING_FUNCTION = """
+CREATE FUNCTION get_rank(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+    ASSERT current_setting('enable_seqscan')::bool; RETURN $1; END $$;
+CREATE TABLE sale AS SELECT 1 AS id; CREATE INDEX by_day ON sale (get_rank(id));
+"""
 SECURED = "ALTER TABLE sale ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY"
 
 
@@ -57,6 +73,14 @@ def accept_difference(servers, pair, name):
         SEARCH.format("the dog"),
         LATE_SALES,
         SEARCH.format("the tree"),
+        LAST_OF_MANY_SALES,
+        SWAPPED_KEYS,
+        SALES.format(*PROCEDURAL, "(nullif(id, id), get_day(sold_at) DESC)"),
+        SALES.format(*PROCEDURAL, "(nullif(get_day(sold_at), '1970-01-01'))"),
+        SALES.format(*PROCEDURAL, "(id, get_day(sold_at)); CREATE UNIQUE INDEX ON sale (id)"),
+        CAST.format("bytea", "bytea_output = escape", "'a'"),
+        CAST.format("float8", "extra_float_digits = -5", "pi()"),
+        FAILING_FUNCTION,
         SALES.format(*PROCEDURAL, "(get_day(sold_at))")
         + "ALTER DATABASE :database SET enable_indexscan = off;"
         + "ALTER DATABASE :database SET enable_bitmapscan = off;"
@@ -69,6 +93,8 @@ def accept_difference(servers, pair, name):
     ids=[
         *("btree", "hash", "missing_rows", "additional_rows", "secured", "citext"),
         *("gin", "gist", "text_search", "additional_lexeme", "late_rows", "same_initial"),
+        *("last_of_many_rows", "swapped_keys", "null_in_other_column", "null_key", "other_index"),
+        *("bytea_cast", "float_cast", "failing_check"),
         *("disabled_index_scans", "replaced_function"),
     ],
 )
@@ -77,6 +103,35 @@ def test_index_that_was_written_under_other_settings_is_refused(servers, script)
     pair.assert_move_is_refused("dump", "index:public.by_day")
     accept_difference(servers, pair, "index:public.by_day")
     pair.assert_move_succeeds("dump")
+
+
+@pytest.mark.parametrize("strategy", ["dump", "stream"])
+@pytest.mark.parametrize(
+    ("key", "definition"),
+    [
+        ("PRIMARY KEY", "(get_day(sold_at))"),
+        ("", "USING gin ((ARRAY[get_day(sold_at)]))"),
+        ("PRIMARY KEY", "(id) WHERE get_day(sold_at) > '2000-01-01'"),
+    ],
+    ids=["btree", "keyless_gin", "partial"],
+)
+def test_wrong_entry_in_the_last_round_is_refused(servers, strategy, key, definition):
+    script = SALES.format(*PROCEDURAL, definition).replace("SET TimeZone", "-- ")
+    pair = DatabasePair(servers, parse_case("-- setup" + script.replace("id int", f"id int {key}")))
+    with pair.pause_before_freeze(strategy) as operation_id:
+        pair.write_to_tenant(
+            "SET LOCAL TimeZone = 'Australia/Sydney'; "
+            "INSERT INTO sale VALUES (0, '2000-01-01 20:00+00')"
+        )
+    assert "index:public.by_day" in pair.finish_move(operation_id)["error"]
+
+
+def test_index_without_a_lookup_operator_is_refused(servers):
+    script = """-- setup
+    CREATE FUNCTION list_tags(text) RETURNS text[] IMMUTABLE RETURN ARRAY[$1];
+    CREATE TABLE item AS SELECT 'a' AS name;
+    CREATE INDEX by_tag ON item USING hash (name) WHERE cardinality(list_tags(name)) > 0"""
+    DatabasePair(servers, parse_case(script)).assert_move_is_refused("dump", "offers no lookup")
 
 
 @pytest.mark.parametrize(
@@ -134,8 +189,6 @@ def test_consistent_indexes_of_other_access_methods_are_checked_and_move(servers
     CREATE INDEX ON note USING spgist (fold(body)) WHERE body <> '';
     CREATE INDEX ON note USING brin (fold(body))"""
     DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")
-    for path in (servers.cluster.state_directory / "logs").glob(f"{SOURCE}-?.log"):
-        assert "public.note_" not in path.read_text()
 
 
 @pytest.mark.parametrize("value", ["'audit'::regclass", "ARRAY['audit'::regclass]"])

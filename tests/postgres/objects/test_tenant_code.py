@@ -63,6 +63,12 @@ CREATE POLICY first_rows ON secured USING (id < 10 + get_zero());
 -- superuser setup
 ALTER TABLE administered OWNER TO postgres, SET (autovacuum_enabled = false);
 GRANT ALL ON administered TO tenant_owner;
+-- accepted differences
+public.item_expr_idx
+public.secured_expr_idx
+public.administered_expr_idx
+public.keyless_expr_idx
+public.report_expr_idx
 """
 CHANGES = """\
 UPDATE item SET amount = 0 WHERE id = 1; UPDATE secured SET amount = 0 WHERE id = 1
@@ -107,6 +113,8 @@ CREATE FUNCTION get_value(int) RETURNS int LANGUAGE plpgsql IMMUTABLE
     AS 'BEGIN RETURN public.add_check(); END';
 INSERT INTO item VALUES (1);
 CREATE INDEX ON item (get_value(id));
+-- accepted differences
+index:public.item_get_value_idx
 """
 ROW_CHANGING_CASE = """
 -- setup
@@ -118,6 +126,8 @@ CREATE FUNCTION get_value(int) RETURNS int LANGUAGE plpgsql IMMUTABLE
     AS 'BEGIN RETURN public.record_call($1); END';
 INSERT INTO item VALUES (1);
 CREATE INDEX ON item (get_value(id));
+-- accepted differences
+index:public.item_get_value_idx
 """
 SUPERUSER_TABLE_CASE = """
 -- setup
@@ -152,6 +162,8 @@ CREATE INDEX ON account (get_value(id));
 GRANT INSERT ON account TO tenant_owner;
 CREATE SEQUENCE account_id START 4000;
 GRANT USAGE ON account_id TO tenant_owner;
+-- accepted differences
+index:public.account_get_value_idx
 -- during move
 INSERT INTO account VALUES (nextval('account_id'));
 """
@@ -178,6 +190,8 @@ CREATE FUNCTION get_zero() RETURNS int LANGUAGE plpgsql IMMUTABLE
     AS 'BEGIN RETURN public.replace_statements(); END';
 CREATE TABLE note AS SELECT 1 AS id;
 CREATE INDEX ON note (id) WHERE id > get_zero();
+-- accepted differences
+public.note_id_idx
 """
 
 

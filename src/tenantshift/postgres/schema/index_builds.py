@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.schema.confinement import lend_tables, run_tenant_code
+from tenantshift.postgres.schema.index_dependencies import DIRECTLY_CALLED_FUNCTIONS
 from tenantshift.postgres.schema.settings import build_setting_statement, read_owner_settings
 from tenantshift.postgres.schema.substitute_owner import explain_error
 from tenantshift.postgres.sql.server import PostgresServer
@@ -65,13 +66,7 @@ SELECT
     format(statement, 'nullif(trim_array(proconfig, 1), ARRAY[]::text[])', array_agg(oid))
 FROM pg_proc, unnest(%s::text[]) added,
     concat('UPDATE pg_proc SET proconfig = %%s WHERE oid = ANY(%%L)') statement
-WHERE oid IN ({_INTERPRETED_FUNCTIONS}) AND oid IN (
-        SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND classid <> ALL(
-            '{{pg_proc, pg_rewrite, pg_trigger, pg_policy, pg_attrdef}}'::regclass[])
-        -- The caller of a function evaluates its default arguments.
-        UNION ALL SELECT captures[1]::oid
-        FROM pg_proc p, regexp_matches(p.proargdefaults::text, 'funcid ([0-9]+)', 'g') captures
-        WHERE p.oid >= 16384)
+WHERE oid IN ({_INTERPRETED_FUNCTIONS}) AND oid IN ({DIRECTLY_CALLED_FUNCTIONS})
     AND NOT EXISTS (
         SELECT FROM unnest(proconfig) item
         WHERE split_part(item, '=', 1) = split_part(added, '=', 1))

@@ -8,10 +8,9 @@ import re
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from tenantshift.postgres.schema.setting_readers import (
-    SETTING_READERS_QUERY,
+from tenantshift.postgres.schema.index_dependencies import (
     UNREPRODUCIBLE_SETTINGS,
-    build_constant_pattern,
+    has_setting_reader,
 )
 from tenantshift.postgres.sql.catalog_text import has_invalid_bytes, restore_bytes
 from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
@@ -55,12 +54,6 @@ _SESSION_SETTINGS_QUERY = """
 SELECT lower(name), source IN ('client', 'session') FROM pg_settings
 WHERE context = 'user' AND name <> ALL(%s)
 """
-_IS_NAMED_QUERY = """
-SELECT FROM (SELECT %s::text, %s::text) patterns(word, bytes)
-WHERE EXISTS (SELECT FROM pg_index WHERE concat(indexprs, indpred) ~ bytes) OR EXISTS (
-    SELECT FROM pg_proc WHERE oid >= 16384
-        AND (prosrc ~* word OR concat(prosqlbody, proargdefaults) ~ bytes))
-"""
 _USER_SCHEMA = re.compile(r'(^|,)\s*(?:"\$user"|\$user)\s*(?=,|$)')
 
 
@@ -72,20 +65,15 @@ class OwnerSettings(NamedTuple):
     """These would control an agent's own statement, as a timeout does. Set them only within it."""
 
 
-async def _is_setting_named(session: SqlSession, name: str) -> bool:
-    """Whether a function or an index contains `name`."""
-    return bool(await session.fetch_rows(_IS_NAMED_QUERY, name, build_constant_pattern(name)))
-
-
 async def read_owner_settings(
     server: PostgresServer, database: str, session: SqlSession
 ) -> OwnerSettings:
     """Return the settings of a session of the owner of `database`.
 
     If that role owns no relation, the login role that owns the most relations replaces it.
-    Unless an index reads a setting, the only built-in ones are `RESULT_SETTINGS`, an index build's
-    memory and those that a function names. `"$user"` in `search_path` is replaced with the owner's
-    name. `session` is connected to `database`.
+    Unless an index reads a setting, the only built-in ones are `RESULT_SETTINGS` and an index
+    build's memory. `"$user"` in `search_path` is replaced with the owner's name. `session` is
+    connected to `database`.
     """
     defaults = {n.lower(): value for n, value in (await server.read_default_settings()).items()}
     ((owner_name, items),) = await server.fetch_rows(_SETTINGS_QUERY, database)
@@ -93,17 +81,13 @@ async def read_owner_settings(
     settings = {name: defaults[name] for name in map(str.lower, OVERRIDDEN_SETTINGS)}
     settings |= {n: value for n, value in own_values.items() if "." in n or n in _APPLIED_SETTINGS}
     function_values = {}
-    has_reader = bool(await session.fetch_rows(f"SELECT FROM ({SETTING_READERS_QUERY}) readers"))
-    if others := (defaults.keys() if has_reader else own_values.keys()) - settings.keys():
+    if await has_setting_reader(session):
         rows = await session.fetch_rows(_SESSION_SETTINGS_QUERY, list(UNREPRODUCIBLE_SETTINGS))
+        others = defaults.keys() - settings.keys()
         for name, is_overridden in (row for row in rows if row[0] in others):
-            if is_overridden and has_reader:
+            if is_overridden:
                 function_values[name] = own_values.get(name, defaults[name])
-            elif (
-                not is_overridden
-                and name in own_values
-                and (has_reader or await _is_setting_named(session, name))
-            ):
+            elif name in own_values:
                 settings[name] = own_values[name]
     for name, value in settings.items():
         if has_invalid_bytes(value):

@@ -7,7 +7,7 @@ import msgspec
 
 from tenantshift.postgres.schema.differences import format_acceptance_fix
 from tenantshift.postgres.schema.extract_fields import UNPRINTABLE_FIELDS_QUERY
-from tenantshift.postgres.schema.setting_readers import UNREPRODUCIBLE_INDEXES_QUERY
+from tenantshift.postgres.schema.index_dependencies import find_unreproducible_indexes
 from tenantshift.postgres.schema.stamp import KNOWN_CATALOGS
 from tenantshift.postgres.schema.stored_code import build_callers_query
 from tenantshift.postgres.schema.type_oids import TYPE_PARTS
@@ -253,12 +253,7 @@ async def find_unavoidable_differences(
             "which differs while the target builds it",
             "the function's result does not depend on that name",
         )
-    for name, setting in await session.fetch_rows(UNREPRODUCIBLE_INDEXES_QUERY):
-        differences[name] = (
-            f"index {name} calls a function that reads the setting {setting}, "
-            "which can differ while the target builds it",
-            "the function's result does not depend on that setting",
-        )
+    differences |= await find_unreproducible_indexes(session)
     oids = await session.fetch_value(_BUILT_IN_OIDS_QUERY)
     for name in await server.fetch_column(_DROPPED_OBJECTS_QUERY, oids):
         differences[name] = (

@@ -1,75 +1,100 @@
 """Refuses an index whose entries the target would compute differently.
 
 A function that is declared IMMUTABLE can still depend on a session's settings or on other tables,
-and it can have been replaced. Nothing records that. So the source looks each key up in its own
-index, under the settings with which the target builds it.
+and it can have been replaced. Nothing records that. So the source looks each copied row up in its
+own index, under the settings with which the target builds it. An index that cannot be checked is
+refused too. See journal/design/index-verification.md.
 """
 
-import string
-from collections.abc import Mapping
+from collections import defaultdict
 
-import structlog
+import msgspec
+from msgspec import Struct
 
 from tenantshift.postgres.schema.differences import format_acceptance_fix, is_accepted
 from tenantshift.postgres.schema.settings import OwnerSettings, build_setting_statement
-from tenantshift.postgres.schema.tables import ALL_ROWS, COMPILED_LANGUAGES
+from tenantshift.postgres.schema.substitute_owner import is_permission_error
+from tenantshift.postgres.schema.tables import COMPILED_LANGUAGES
 from tenantshift.postgres.schema.unsupported import read_accepted_differences
 from tenantshift.postgres.sql.session import SqlError, SqlSession
+from tenantshift.postgres.transfer import index_queries
+from tenantshift.postgres.transfer.index_queries import LOOKUP, MISMATCH, IndexKey, IndexScope
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
 MIN_TIMEOUT_SECONDS = 30
 MIN_BYTES_PER_SECOND = 100 << 10
-"""A slower check has a plan that ignores the index, and would take quadratic time."""
-MIN_PROBE_SECONDS = 2
-PROBE_SECONDS_PER_PAGE = 0.0008
-"""Probing each row takes quadratic time if many have one key. A scan that is behind skips rows."""
-MAX_ROWS_PER_INITIAL = 1000
+"""A slower check takes quadratic time, because each lookup returns a large part of the table."""
 
-_KEY = """format('(%s) %s', pg_get_indexdef(indexrelid, position::int, false),
-    'COLLATE ' || nullif(collation_id, 0)::regcollation::text)"""
-_KEY_CLASSES = """unnest(indclass::oid[], indcollation::oid[]) WITH ORDINALITY
-        keys(opclass, collation_id, position)
-    JOIN pg_opclass oc ON oc.oid = opclass JOIN pg_am am ON am.oid = opcmethod"""
-_ELAPSED_TIME = "clock_timestamp() - (SELECT clock_timestamp())"  # since its first evaluation
-_TEXT_SEARCH_OPERATOR = "OPERATOR(pg_catalog.@@)"
-_ALL_LEXEMES = r"""pg_catalog.regexp_replace(
-    pg_catalog.strip(g.tenantshift_key)::text, '(''(?:[^'']|'''')*'') ', '\1 & ', 'g')::tsquery"""
-
-# Each key column has its expression with the index's collation, its equality operator, and a sort
-# order that agrees with that operator. Other access methods have an operator that matches the key.
+# The text of these types depends on no setting. That of `bytea` or `float8` does, although
+# PostgreSQL declares their output functions IMMUTABLE, like the XML constructors and `quote_ident`.
+_STABLE_TEXT_TYPES = """
+    bool int2 int4 int8 numeric text varchar bpchar name uuid json jsonb inet text[] varchar[]"""
+_VALUE_TYPE = r"(?:var|result|case|coalesce|minmax)type (\d+)"
+_USED_FUNCTIONS = r"""
+    SELECT FROM regexp_matches({0}::text, 'funcid (\d+)', 'g') captures
+    JOIN pg_proc p ON p.oid = captures[1]::oid"""
+_IS_EXTENSION_MEMBER = """EXISTS (
+    SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))"""
+_HAS_OWN_FUNCTION = f"""EXISTS ({_USED_FUNCTIONS} WHERE p.oid >= 16384
+    AND (prolang NOT IN {COMPILED_LANGUAGES} OR NOT {_IS_EXTENSION_MEMBER}))"""
+_HAS_UNSTABLE_TEXT = f"""(EXISTS ({_USED_FUNCTIONS} WHERE p.oid < 16384
+        AND (prorettype = 'cstring'::regtype OR proname = 'quote_ident'))
+    OR strpos({{0}}::text, 'XMLEXPR') > 0 OR strpos({{0}}::text, 'COERCEVIAIO') > 0 AND EXISTS (
+        SELECT FROM regexp_matches({{0}}::text, '{_VALUE_TYPE}', 'g')
+            captures JOIN pg_type t ON t.oid = captures[1]::oid
+        WHERE typcategory <> 'S' AND t.oid <> ALL(
+            ARRAY['{"', '".join(_STABLE_TEXT_TYPES.split())}']::regtype[])))"""
+_IS_SUSPECT = f"coalesce({_HAS_OWN_FUNCTION} OR {_HAS_UNSTABLE_TEXT}, false)"
+# A body that only applies unaccent, lower, upper and trim to its arguments reads no setting.
+_FOLDING_TOKENS = r"\m(select|lower|upper|b?trim)\M|(\w+\.)?unaccent\M|::regdictionary|[$][0-9]|"
+_IS_FOLDING_ONLY = rf"""NOT {_HAS_UNSTABLE_TEXT} AND NOT EXISTS ({_USED_FUNCTIONS}
+    WHERE p.oid >= 16384 AND NOT (prolang = 14 AND prosrc <> '' AND regexp_replace(prosrc,
+        concat('{_FOLDING_TOKENS}', '[\s(),;'']|\m(', array_to_string(ARRAY(
+            SELECT name FROM unnest(proargnames) name WHERE name ~ '^\w+$'), '|'), ')\M'),
+        '', 'gi') = ''))
+    AND NOT EXISTS (SELECT FROM pg_proc p WHERE oid >= 16384 AND NOT {_IS_EXTENSION_MEMBER}
+        AND proname IN ('unaccent', 'lower', 'upper', 'btrim'))"""
+_OPERATOR = "format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)"
+_OPERATORS = """
+    FROM pg_amop JOIN pg_operator o ON o.oid = amopopr
+    WHERE (amopfamily, amoplefttype, amoppurpose) = (opcfamily, opcintype, 's')
+        AND (amoprighttype = opcintype OR amoprighttype = 'tsquery'::regtype)"""
+_KEYS = f"""
+SELECT json_agg(json_build_array(
+    format('(%s) %s', pg_get_indexdef(indexrelid, position::int, false),
+        'COLLATE ' || nullif(collation_id, 0)::regcollation::text),
+    indkey[position - 1] = 0,
+    pg_index_column_has_property(indexrelid, position::int, 'search_nulls'),
+    ARRAY(SELECT {_OPERATOR} FROM (
+        SELECT o.*, CASE amname WHEN 'btree' THEN array_position('{{3, 4, 2}}', amopstrategy)
+            WHEN 'hash' THEN 1 ELSE array_position('{{=, ~=, @>, &&, @@, %}}', oprname) END AS rank
+        {_OPERATORS} AND (oprname <> '@@' OR opcintype = 'tsvector'::regtype)
+    ) operators WHERE rank IS NOT NULL ORDER BY rank),
+    coalesce((
+        SELECT concat('USING ', {_OPERATOR}, ' NULLS ',
+            CASE indoption[position - 1] & 2 WHEN 0 THEN 'LAST' ELSE 'FIRST' END)
+        {_OPERATORS} AND amname = 'btree'
+            AND amopstrategy = CASE indoption[position - 1] & 1 WHEN 0 THEN 1 ELSE 5 END), ''))
+    ORDER BY position)
+FROM unnest(indclass::oid[], indcollation::oid[]) WITH ORDINALITY
+    keys(opclass, collation_id, position)
+JOIN pg_opclass oc ON oc.oid = opclass JOIN pg_am am ON am.oid = opcmethod
+"""
 _INDEXES_QUERY = f"""
-SELECT indexrelid::regclass::text, format('%I.%I', nspname, relname),
-    coalesce(pg_get_expr(indpred, indrelid), 'true'), pg_relation_size(indrelid), ARRAY(
-    SELECT ARRAY[
-        {_KEY},
-        format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname),
-        coalesce((
-            SELECT format('USING OPERATOR(%s.%s)', s.oprnamespace::regnamespace, s.oprname)
-            FROM pg_amop equality
-            JOIN pg_amop ordering USING (amopmethod, amopfamily, amoplefttype, amoprighttype)
-            JOIN pg_am m ON m.oid = amopmethod JOIN pg_operator s ON s.oid = ordering.amopopr
-            WHERE equality.amopopr = o.oid AND m.amname = 'btree' AND ordering.amopstrategy = 1
-            ORDER BY s.oid LIMIT 1), '')]
-    FROM {_KEY_CLASSES}
-    JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype)
-        AND amopstrategy = CASE amname WHEN 'btree' THEN 3 WHEN 'hash' THEN 1 END
-    JOIN pg_operator o ON o.oid = amopopr ORDER BY position), ARRAY(
-    SELECT DISTINCT ON (position)
-        ARRAY[{_KEY}, format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)]
-    FROM {_KEY_CLASSES}
-    JOIN pg_amop ON (amopfamily, amoplefttype, amoppurpose) = (opcfamily, opcintype, 's')
-    JOIN pg_operator o ON o.oid = amopopr,
-        array_position('{{=, ~=, @>, &&, @@}}', oprname) preference
-    WHERE amname NOT IN ('btree', 'hash') AND preference IS NOT NULL AND CASE oprname
-        WHEN '@@' THEN opcintype = 'tsvector'::regtype ELSE amoprighttype = opcintype END
-    ORDER BY position, preference)
-FROM pg_index JOIN pg_class c ON c.oid = indrelid JOIN pg_namespace n ON n.oid = relnamespace
-WHERE relkind IN ('r', 'm') AND relpersistence <> 't' AND relispopulated AND indexrelid IN (
-    SELECT objid FROM pg_depend
-    LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)
-    JOIN pg_proc p ON (p.tableoid, p.oid) = (refclassid, refobjid) OR p.oid = oprcode
-    WHERE classid = 'pg_class'::regclass AND objid >= 16384 AND prolang NOT IN {COMPILED_LANGUAGES})
+SELECT json_build_object(
+    'name', indexrelid::regclass::text, 'oid', indexrelid::int8,
+    'table', format('%I.%I', nspname, relname), 'alias', quote_ident(relname),
+    'predicate', coalesce(pg_get_expr(indpred, indrelid), 'true'),
+    'size_bytes', pg_table_size(indrelid), 'keys', ({_KEYS}),
+    'is_folding_only', {_IS_FOLDING_ONLY.format("concat(indexprs, indpred)")},
+    'has_suspect_key', has_suspect_key, 'has_suspect_predicate', has_suspect_predicate)::text
+FROM (SELECT *, {_IS_SUSPECT.format("indexprs")} AS has_suspect_key,
+        {_IS_SUSPECT.format("indpred")} AS has_suspect_predicate
+      FROM pg_index WHERE indexprs IS NOT NULL OR indpred IS NOT NULL OFFSET 0) indexes
+JOIN pg_class c ON c.oid = indrelid JOIN pg_namespace n ON n.oid = relnamespace
+WHERE relkind IN ('r', 'm') AND relpersistence <> 't' AND relispopulated AND c.oid >= 16384
+    AND (has_suspect_key OR has_suspect_predicate)
 """
 # Only the ASCII words, because the file's encoding need not be the database's.
 _STOP_WORDS_QUERY = r"""
@@ -84,128 +109,155 @@ SELECT ARRAY(
         WHERE cfgname = split_part(
             coalesce(%s::text, current_setting('default_text_search_config')), '.', -1))))
 """
-_LOOKUP_SETTINGS = {
-    "enable_seqscan": "off",
-    "enable_indexscan": "on",
-    "enable_bitmapscan": "on",
+_SCAN_COUNTS_QUERY = "SELECT id::int8, pg_stat_get_xact_numscans(id) FROM unnest(%s::oid[]) id"
+_PLANNER_SETTINGS = {
+    **dict.fromkeys(("enable_indexscan", "enable_bitmapscan", "enable_tidscan"), "on"),
+    **dict.fromkeys(("enable_seqscan", "enable_indexonlyscan", "enable_hashagg"), "off"),
+    **dict.fromkeys(("enable_sort", "enable_incremental_sort"), "off"),
+    "standard_conforming_strings": "on",  # The queries' literals are in the standard form.
+    "track_counts": "on",
+}
+# A bitmap that exceeds `work_mem` would find every row of a page.
+_EXECUTION_SETTINGS = {
     "gin_fuzzy_search_limit": "0",
+    "pg_trgm.similarity_threshold": "1",
+    "work_mem": "64MB",
 }
 
-logger = structlog.get_logger()
 
+class _Index(Struct, frozen=True):
+    name: str
+    oid: int
+    table: str
+    alias: str
+    predicate: str
+    size_bytes: int  # of its table
+    keys: list[IndexKey]
+    is_folding_only: bool
+    has_suspect_key: bool
+    has_suspect_predicate: bool
 
-def _build_key_query(scan: str, lookup: str, keys: list[list[str]]) -> str:
-    """Select each key for which the index has another number of rows. A lookup finds no NULL.
-
-    GROUP BY takes its equality from ORDER BY. The type's own can differ from the index's.
-    """
-    values = ", ".join(f"{key} AS tenantshift_{index}" for index, (key, *_) in enumerate(keys))
-    names = ", ".join(f"tenantshift_{index}" for index in range(len(keys)))
-    orders = ", ".join(f"tenantshift_{index} {order}" for index, (*_, order) in enumerate(keys))
-    conditions = " AND ".join(
-        f"{key} {equals} g.tenantshift_{index}" for index, (key, equals, _) in enumerate(keys)
-    )
-    return f"""
-        SELECT FROM (
-            SELECT {names}, pg_catalog.count(*) AS tenantshift_count
-            FROM (SELECT {values} {scan} OFFSET 0) keys
-            WHERE pg_catalog.num_nulls({names}) = 0 GROUP BY {names} ORDER BY {orders}) g
-        WHERE tenantshift_count <> (SELECT pg_catalog.count(*) {lookup} AND {conditions})"""
-
-
-def _build_probe_query(scan: str, lookup: str, key: str, operator: str) -> str:
-    """Select each row that matches its own key, and that the index does not find by that key."""
-    probe = _ALL_LEXEMES if operator == _TEXT_SEARCH_OPERATOR else "g.tenantshift_key"
-    return f"""
-        SELECT FROM (
-            SELECT t.ctid AS tenantshift_ctid, {key} AS tenantshift_key {scan}
-                AND {_ELAPSED_TIME} < interval '{MIN_PROBE_SECONDS} s'
-                    + (t.ctid::text::point)[0] * interval '{PROBE_SECONDS_PER_PAGE} s' OFFSET 0) g
-        WHERE CASE WHEN g.tenantshift_key {operator} {probe} THEN NOT EXISTS (
-            SELECT {lookup} AND {key} {operator} {probe}
-                AND CASE WHEN t.ctid = g.tenantshift_ctid THEN true END OFFSET 0) END"""
-
-
-def _build_initials_query(lookup: str, key: str, stop_words: list[str]) -> str:
-    """Select a row that the index finds by an initial or a stop word that its lexemes lack.
-
-    No SQL lists an index's entries, but this reveals additional ones.
-    """
-    condition = f"{key} {_TEXT_SEARCH_OPERATOR} g.tenantshift_prefix"
-    prefixes = ",".join([*(f"{letter}:*" for letter in string.ascii_lowercase), *stop_words])
-    return f"""
-        SELECT FROM pg_catalog.unnest('{{{prefixes}}}'::tsquery[]) g(tenantshift_prefix)
-        WHERE CASE WHEN {_ELAPSED_TIME} < interval '{MIN_PROBE_SECONDS} s' THEN EXISTS (
-            SELECT FROM (
-                SELECT {condition} {lookup} AND {condition} LIMIT {MAX_ROWS_PER_INITIAL}
-            ) found(is_match) WHERE NOT is_match) END"""
-
-
-def _build_mismatch_query(
-    source: str,
-    predicate: str,
-    keys: list[list[str]],
-    probed_keys: list[list[str]],
-    stop_words: list[str],
-    late_settings: Mapping[str, str],
-) -> str:
-    """The range of `ctid` and the CASE keep `scan` from using the index.
-
-    The query sets `late_settings` when it has been planned, and its timeout has started.
-    """
-    scan = f"FROM {source} t WHERE t.ctid >= '(0,0)'::tid AND CASE WHEN {predicate} THEN true END"
-    lookup = f"FROM {source} t WHERE {predicate}"
-    queries = [_build_key_query(scan, lookup, keys)] if keys else []
-    queries += [_build_probe_query(scan, lookup, key, call) for key, call in probed_keys]
-    text_keys = [key for key, call in probed_keys if call == _TEXT_SEARCH_OPERATOR]
-    queries += [_build_initials_query(lookup, key, stop_words) for key in text_keys]
-    if predicate != ALL_ROWS:
-        count = "SELECT pg_catalog.count(*)"
-        queries.append(f"SELECT WHERE ({count} {scan}) <> ({count} {lookup})")
-    assignments = build_setting_statement(late_settings, is_local=True)
-    return f"""
-        SELECT FROM ({" UNION ALL ".join(queries)} OFFSET 0) mismatches
-        WHERE (SELECT true FROM ({assignments}) settings)
-        LIMIT 1"""
-
-
-async def refuse_irreproducible_indexes(
-    session: SqlSession, reader: SourceReader, owner_settings: OwnerSettings
-) -> None:
-    """Run in the first snapshot."""
-    await session.execute("SAVEPOINT catalogs")  # Printing an expression can lock its table.
-    indexes = await session.fetch_rows(_INDEXES_QUERY)
-    await session.execute("ROLLBACK TO catalogs", "RELEASE catalogs")
-    accepted = await read_accepted_differences(session) if indexes else set()
-    # The query's literals are in the standard form.
-    settings = owner_settings.statement_values | {"standard_conforming_strings": "on"}
-    settings |= _LOOKUP_SETTINGS
-    late_settings = owner_settings.function_values | {"search_path": settings["search_path"]}
-    late_settings.pop("gin_fuzzy_search_limit", None)
-    configuration = settings.get("default_text_search_config")
-    stop_words = await session.fetch_value(_STOP_WORDS_QUERY, configuration) if indexes else []
-    for index, table, predicate, size_bytes, keys, probed_keys in indexes:
-        difference = f"index:{index}"
-        if (not keys and not probed_keys and predicate == ALL_ROWS) or is_accepted(
-            difference, accepted
-        ):
-            continue
-        source = reader.get_source(table)
-        query = _build_mismatch_query(
-            source, predicate, keys, probed_keys, stop_words, late_settings
+    def refuse(self, problem: str, fix: str) -> RefusedError:
+        acceptance = format_acceptance_fix(
+            f"index:{self.name}", "its entries may be computed again"
         )
-        timeout = f"{MIN_TIMEOUT_SECONDS + size_bytes // MIN_BYTES_PER_SECOND}s"
-        try:
-            has_mismatch = await reader.has_row(
-                table, query, settings | {"statement_timeout": timeout}
+        message = f"index {self.name} {problem}: {fix}, or {acceptance}"
+        return RefusedError(message, cause=FailureCause.TENANT)
+
+
+class IndexCheck:
+    """A `RowCheck` for the indexes whose expressions can depend on more than their row."""
+
+    def __init__(self, session: SqlSession, reader: SourceReader, settings: OwnerSettings) -> None:
+        self._session = session
+        self._reader = reader
+        self._owner_settings = settings
+        self._indexes = defaultdict[str, list[_Index]](list)  # by table
+        self._checked_oids: set[int] = set()
+        self._stop_words: list[str] = []
+        self.table_names: set[str] = set()
+
+    async def read_indexes(self) -> None:
+        """Run in the first snapshot."""
+        session = self._session
+        await session.execute("SAVEPOINT catalogs")  # Printing an expression can lock its table.
+        rows = await session.fetch_rows(_INDEXES_QUERY)
+        await session.execute("ROLLBACK TO catalogs", "RELEASE catalogs")
+        if not rows:
+            return
+        accepted = await read_accepted_differences(session)
+        for index in (msgspec.json.decode(document, type=_Index) for (document,) in rows):
+            self._indexes[index.table].append(index)
+            if not is_accepted(f"index:{index.name}", accepted):
+                self._checked_oids.add(index.oid)
+                self.table_names.add(index.table)
+        configuration = self._owner_settings.statement_values.get("default_text_search_config")
+        self._stop_words = await session.fetch_value(_STOP_WORDS_QUERY, configuration)
+
+    async def check_rows(self, name: str, condition: str) -> None:
+        source = self._reader.get_source(name)
+        for index in (i for i in self._indexes[name] if i.oid in self._checked_oids):
+            scope = IndexScope(source, index.alias, index.predicate, condition)
+            try:
+                is_checked = await self._check_index(index, scope)
+            except SqlError as error:
+                # Under row security, no role may both read all rows and call the function.
+                if index.is_folding_only and is_permission_error(error):
+                    continue
+                problem = f"cannot be compared with its functions ({error})"
+                raise index.refuse(problem, "remove that cause") from None
+            if not is_checked:
+                raise index.refuse(
+                    "offers no lookup that shows its entries", "drop it for the move"
+                )
+
+    async def _check_index(self, index: _Index, scope: IndexScope) -> bool:
+        """Return False if the planner has used no index that shows the entries."""
+        if index.has_suspect_predicate:
+            query = index_queries.build_predicate_query(scope, index.keys)
+            twins = [i.oid for i in self._indexes[index.table] if i.predicate == index.predicate]
+            if await self._run_lookups(index, query, twins) is None:
+                return False
+        positions = [i for i, key in enumerate(index.keys) if key.is_expression]
+        if not index.has_suspect_key:
+            return True
+        if index.keys[0].ordering:
+            return await self._check_keys(index, scope, index.keys, positions[-1] + 1)
+        for key in (index.keys[position] for position in positions):
+            for operator in key.operators:
+                if await self._check_keys(index, scope, [key._replace(operators=[operator])], 1):
+                    break
+            else:
+                return False
+            if index_queries.TEXT_SEARCH_OPERATOR in key.operators and self._stop_words:
+                query = index_queries.build_stop_word_query(scope, key, self._stop_words)
+                await self._run_query(index, query)
+        return True
+
+    async def _check_keys(
+        self, index: _Index, scope: IndexScope, keys: list[IndexKey], count: int
+    ) -> bool:
+        """Another index on the same expression can answer, because the same sessions wrote it."""
+        key = keys[count - 1]
+        twins = [
+            other.oid
+            for other in self._indexes[index.table]
+            if any(item.expression == key.expression for item in other.keys)
+            and bool(other.keys[0].ordering) >= bool(key.ordering)
+        ]
+        remaining_patterns, checked_patterns = {"0" * count}, set()
+        while remaining_patterns:
+            checked_patterns.add(pattern := remaining_patterns.pop())
+            query = index_queries.build_key_query(scope, keys, count, pattern)
+            if (values := await self._run_lookups(index, query, twins)) is None:
+                return False
+            if key.can_search_nulls:
+                remaining_patterns = values - checked_patterns - {LOOKUP}
+        return True
+
+    async def _run_lookups(self, index: _Index, query: str, oids: list[int]) -> set[str] | None:
+        """Return None if the query's lookups have scanned none of the indexes `oids`."""
+        counts = await self._session.fetch_rows(_SCAN_COUNTS_QUERY, oids)
+        values = await self._run_query(index, query)
+        if LOOKUP in values and counts == await self._session.fetch_rows(_SCAN_COUNTS_QUERY, oids):
+            return None
+        return values
+
+    async def _run_query(self, index: _Index, query: str) -> set[str]:
+        """The functions' own settings take effect once it is planned, and its timeout has begun."""
+        statement_values, function_values = self._owner_settings
+        timeout = f"{MIN_TIMEOUT_SECONDS + index.size_bytes // MIN_BYTES_PER_SECOND}s"
+        settings = statement_values | _PLANNER_SETTINGS | {"statement_timeout": timeout}
+        late_settings = _EXECUTION_SETTINGS | statement_values | function_values
+        late_settings["gin_fuzzy_search_limit"] = "0"
+        assignments = build_setting_statement(late_settings, is_local=True)
+        query = f"""SELECT DISTINCT value::text FROM ({query} OFFSET 0) results(value)
+            WHERE (SELECT true FROM ({assignments}) settings)"""
+        chunks = self._reader.read_query(index.table, query, ["text"], settings)
+        values = {value.decode() async for chunk in chunks for (value,) in chunk.parse_rows()}
+        if MISMATCH in values:
+            raise index.refuse(
+                "has entries that its functions do not return under the database's settings",
+                "give them SET clauses if they need any, and REINDEX it",
             )
-        except SqlError as error:  # The target's build reports a function that fails.
-            logger.warning("index_not_checked", index=index, error=str(error))
-            continue
-        if has_mismatch:
-            fix = format_acceptance_fix(difference, "its entries may be computed again")
-            raise RefusedError(
-                f"index {index} has entries that its functions do not return under the database's "
-                f"settings: give them SET clauses if they need any, and REINDEX it, or {fix}",
-                cause=FailureCause.TENANT,
-            )
+        return values

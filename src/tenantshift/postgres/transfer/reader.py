@@ -219,7 +219,9 @@ class SourceReader:
         except SqlError as error:
             if error.sqlstate in (*_UNDEFINED_OBJECT_SQLSTATES, _DATATYPE_MISMATCH_SQLSTATE):
                 raise SqlError(f"the schema changed during the move: {name}: {error}") from None
-            raise SqlError(f"cannot read {name}: {explain_error(error)}") from None
+            failure = SqlError(f"cannot read {name}: {explain_error(error)}")
+            failure.sqlstate = error.sqlstate
+            raise failure from None
 
     def read_query(
         self, name: str, query: str, column_types: Sequence[str], settings: Mapping[str, str] = {}

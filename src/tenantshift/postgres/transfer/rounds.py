@@ -25,7 +25,7 @@ from tenantshift.postgres.sql.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT, ChangeStream
 from tenantshift.postgres.transfer.changes import ChangeSet, LocatorKind
-from tenantshift.postgres.transfer.index_check import refuse_irreproducible_indexes
+from tenantshift.postgres.transfer.index_check import IndexCheck
 from tenantshift.postgres.transfer.large_objects import LARGE_OBJECT_TABLES
 from tenantshift.postgres.transfer.messages import CheckUpgrade, Execute, FinishRound, ReportVersion
 from tenantshift.postgres.transfer.reader import SourceReader
@@ -103,7 +103,10 @@ class RoundCopier:
             await self._rows.verify_tables(self._session, [t for t in tables if t.name in names])
         await send_statistics(self._session, self._sender, tables)
         await self._sender.flush()
-        await refuse_irreproducible_indexes(self._session, self._reader, settings)
+        index_check = IndexCheck(self._session, self._reader, settings)
+        await index_check.read_indexes()
+        self._row_checks.add_check(index_check)
+        await self._row_checks.check_whole_tables()
         is_streaming = self._stream and self._stream.is_started
         await self._scanner.record_tables(
             [t for t in tables if not (is_streaming and t.is_streamed)]
