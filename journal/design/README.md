@@ -67,6 +67,7 @@
 - [Rebuilding PostgreSQL servers without delaying other tenants](postgres-rebuild.md)
 - [Measuring a PostgreSQL tenant's load](postgres-load.md)
 - [Patroni, and primaries with an old disk](patroni.md)
+- [Closed starts](closed-starts.md)
 - [Reads on a superseded PostgreSQL primary](postgres-reads.md)
 - [The gateway's control plane](gateway-control-plane.md)
 - [A cancelled commit through PgBouncer](cancelled-commits.md)

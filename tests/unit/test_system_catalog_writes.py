@@ -19,7 +19,7 @@ CATALOG_WRITE = re.compile(
 PERMITTED_FILES = {
     "postgres/access/commands.py",
     "postgres/fencing/closed_databases.py",
-    "postgres/fencing/login_block.py",
+    "postgres/fencing/legacy_markers.py",
     "postgres/fencing/write_fence.py",
     "postgres/lifecycle/copies.py",
     "postgres/lifecycle/drop_obstacles.py",

@@ -21,3 +21,5 @@ ones, closed after each restart until an agent runs. It would also need a change
 
 **Test.** tests/postgres/cutover/test_direct_clients.py. `test_old_disk_without_an_admission_file_is_closed_from_its_start` runs both
 histories, and is an expected failure.
+
+**Outcome.** Fixed by [closed starts](../../design/closed-starts.md). No start script is needed, because PostgreSQL itself rewrites two files that a rule can include.

@@ -26,3 +26,5 @@ still waits for the target in those two cases, and any server does if the transa
 too. If the copy is superseded, it then waits until the transaction is resolved.
 
 **Test.** The tests with `two_phase_cluster` in `tests/postgres/cutover/test_unknown_handoffs.py`. One is an expected failure.
+
+**Outcome.** With [closed starts](../../design/closed-starts.md), a `reject` rule on every instance replaces the login block, on adopted servers too. The server waits only if it cannot install that rule.

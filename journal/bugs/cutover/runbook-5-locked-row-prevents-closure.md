@@ -27,3 +27,5 @@ To resolve such a transaction during a closure, the operator must add a rule abo
 to change is server-wide, and would also exclude the agents, the failover manager and the operator.
 
 **Test.** tests/postgres/cutover/test_database_closure.py, with an expected failure for a read-only file.
+
+**Outcome.** Fixed by [closed starts](../../design/closed-starts.md). A quarantine closes the gate, which needs neither a catalog row nor a writable `pg_hba.conf`.

@@ -26,3 +26,5 @@ PostgreSQL alone. `recovery_end_command` can write no WAL, and does not know whi
 until the switch does not help, because a commit that waits is already below the diverged standby's position.
 
 **Test.** tests/postgres/failover/test_diverged_standbys.py, which forces the races.
+
+**Outcome.** Fixed by [closed starts](../../design/closed-starts.md): `recovery_end_command` closes replication and ends the WAL senders, until an agent has switched the segment.

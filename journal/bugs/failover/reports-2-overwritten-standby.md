@@ -30,3 +30,5 @@ an archive, and does not stop Patroni's rewind.
 **Test.** tests/postgres/failover/test_external_standbys.py: `test_old_disk_is_closed_until_the_standby_is_promoted[True]` forces
 the race, and `test_overwritten_wal_is_restored_if_an_agent_ran_while_the_primary_was_down` the early reconnection.
 `test_standby_that_reconnects_before_any_check_can_be_promoted` shows the remainder.
+
+**Outcome.** Fixed by [closed starts](../../design/closed-starts.md), except after a backend's crash. The saved segments and the `primary_conninfo` prefix are deleted.

@@ -18,3 +18,5 @@ same, but the first must stream to end the outage, and the second must not. Wait
 **Test.** `test_adopted_primary_opens_although_its_standby_needs_wal_first` in tests/postgres/transfer/test_subtransactions.py.
 `test_standby_that_needs_wal_keeps_a_commit_that_its_primary_lacks` shows the remainder. In eight of eight runs the standby refused logins, and
 was overwritten after 11 s. It had passed once with a wait of only 32 s, probably on a busy host, so it now waits 180 s.
+
+**Outcome.** The exception is deleted with [closed starts](../../design/closed-starts.md). The primary waits for the operator, and the standby keeps its commits.

@@ -12,9 +12,8 @@ from tenantshift.concurrency.periodic import PeriodicTask
 from tenantshift.handoff.administration import RunHook
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.failover import takeover
-from tenantshift.postgres.failover.election import Election
+from tenantshift.postgres.failover.election import AgentElection
 from tenantshift.postgres.failover.peers import AgentStatus, ProbeAgent
-from tenantshift.postgres.failover.saved_wal import WalSaver
 from tenantshift.postgres.generation import REQUEST_ROUTES, AgentContext, AgentPrimary
 from tenantshift.postgres.monitors.facts import collect_facts
 from tenantshift.postgres.sql.hosts import (
@@ -23,7 +22,7 @@ from tenantshift.postgres.sql.hosts import (
     parse_hosts,
 )
 from tenantshift.postgres.sql.server import PostgresServer
-from tenantshift.postgres.sql.session import SessionLostError, SqlError
+from tenantshift.postgres.sql.session import SqlError
 from tenantshift.postgres.state.gateway_client import GatewayClient
 from tenantshift.postgres.state.settings import AgentSettings
 from tenantshift.postgres.transfer.messages import ApplyBatch
@@ -74,7 +73,7 @@ class Agent:
             self._build_heartbeat,
             lambda reply: self._election.receive_assignment(reply, self._step_down),
         )
-        self._election = Election(
+        self._election = AgentElection(
             settings, environment.network, self._control_plane, self._get_connection_parameters
         )
         self._context = AgentContext(
@@ -91,7 +90,6 @@ class Agent:
             self._get_connection_parameters,
         )
         self._primary: AgentPrimary | None = None
-        self._wal_saver = WalSaver()
         self._problem: str | None = None
 
         self.dispatcher = Dispatcher()
@@ -226,9 +224,6 @@ class Agent:
                     server, host = result
                     with contextlib.closing(server):
                         await self._serve_generation(server, host, assignment.incarnation)
-            except SessionLostError:
-                self._wal_saver.start_saving(self._get_connection_parameters())
-                raise
             finally:
                 self._election.is_leading = False
                 self._step_down()

@@ -13,12 +13,12 @@ from tenantshift.handoff.ledger_check import RequestVerdict
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.access.commands import RoleCommands
 from tenantshift.postgres.access.transfer import ProvideAccess
-from tenantshift.postgres.failover.election import Election
+from tenantshift.postgres.failover.election import AgentElection
+from tenantshift.postgres.failover.gate_monitor import GateMonitor
 from tenantshift.postgres.failover.instance_marker import mark_instance
 from tenantshift.postgres.failover.promotion_delay import PromotionDelayMonitor
 from tenantshift.postgres.failover.stale_primary import (
     check_primary_is_current,
-    monitor_absent_standbys,
 )
 from tenantshift.postgres.fencing.closed_databases import admit_clients
 from tenantshift.postgres.monitors.blocked_drops import report_blocked_drops
@@ -61,7 +61,7 @@ class AgentContext:
     settings: AgentSettings
     network: Network
     service: ServerService
-    election: Election
+    election: AgentElection
     gateways: GatewayClient
     request_verdict: RequestVerdict
     get_passwords: Callable[[], Mapping[str, str]]
@@ -79,6 +79,7 @@ async def _start_driver(
     await standbys.start(len(host.other_hosts))
     driver = PostgresDriver(
         settings.name,
+        host,
         service,
         store,
         standbys,
@@ -155,7 +156,7 @@ class AgentPrimary:
         passwords = PasswordMonitor(server, driver.get_passwords, problems)
         postmaster = PostmasterMonitor(server, problems)
         delays = self.promotion_delay
-        compare_standbys = partial(monitor_absent_standbys, server, host, driver.standbys)
+        gates = GateMonitor(server, host, driver.gate, driver.standbys, problems)
         restore_names = partial(restore_original_names, driver, problems)
         terminate_clients = partial(terminate_lost_clients, server)
         context = self._context
@@ -184,13 +185,13 @@ class AgentPrimary:
             PeriodicTask("skipping former OIDs", 1, FormerOidMonitor(server).advance_counter),
             PeriodicTask("restoring database names", 1, restore_names),
             PeriodicTask(
-                "watching the converted server", 1, driver.conversion_check.monitor_return
+                "watching the converted server", 1, driver.conversion_check.monitor_server
             ),
             PeriodicTask("checking passwords", 2, passwords.monitor_passwords, runs_at_start=True),
             PeriodicTask(
                 "checking the promotion delay", 2, delays.monitor_instances, runs_at_start=True
             ),
-            PeriodicTask("comparing absent standbys", 2, compare_standbys),
+            PeriodicTask("checking the instances", 2, gates.monitor_instances, runs_at_start=True),
             PeriodicTask("checking the postmaster", 2, postmaster.check_postmaster),
             PeriodicTask(
                 "finding blocked drops", 2, partial(report_blocked_drops, server, problems)

@@ -8,9 +8,9 @@ import pytest
 from psycopg.conninfo import make_conninfo
 
 from tenantshift.postgres.fencing.closed_databases import STALE_PRIMARY, admit_clients
-from tenantshift.postgres.fencing.hba_rules import reject_database
-from tenantshift.postgres.fencing.login_block import LoginBlock
-from tenantshift.postgres.fencing.replication_block import set_replication_blocked
+from tenantshift.postgres.fencing.hba_rules import set_rejected_databases
+from tenantshift.postgres.fencing.legacy_markers import remove_replication_blocks
+from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.sql.hosts import build_connection_parameters, connect_with_timeout
 from tenantshift.postgres.sql.quoting import quote_identifier
 from tenantshift.verification.polling import wait_until
@@ -21,6 +21,7 @@ from tests.postgres.cutover.test_direct_clients import (
     wait_for_quarantine,
 )
 from tests.postgres.cutover.test_unknown_handoffs import (
+    connect_as_operator,
     prepare_grant,
     read_connection_string,
     restart_source_without_target,
@@ -36,7 +37,9 @@ from tests.postgres.support.external_server import add_external_server, run_exte
 
 GRANT = "BEGIN; GRANT TEMP ON DATABASE locked TO pg_monitor"
 PREPARE = "PREPARE TRANSACTION 'grant'"
-OVERRIDE = "-c session_preload_libraries="
+LOGIN_BLOCK = """
+ALTER DATABASE locked SET session_preload_libraries = database_closed_by_tenantshift;
+ALTER DATABASE locked SET default_transaction_read_only = 'TRU'"""
 
 
 @pytest.fixture
@@ -88,27 +91,6 @@ def test_quarantine_closes_databases_despite_a_prepared_grant(create_cluster, in
     execute_statement(instance, "COMMIT PREPARED 'grant'", "locked")
 
 
-async def test_closure_keeps_only_the_session_that_overrides_the_block(instance):
-    execute_statement(instance, f"{GRANT}; {PREPARE}", "locked")
-    connection_string = build_connection_string(instance, "locked")
-    async with open_session(instance) as session:
-        with contextlib.closing(instance.connect("locked")) as early:
-            for _ in range(2):
-                await STALE_PRIMARY.close_databases(session, timeline=1)
-            wait_until(lambda: not read_note(lambda: contextlib.nullcontext(early)), "it ends")
-        with psycopg.connect(connection_string, options=OVERRIDE, autocommit=True) as operator:
-            await STALE_PRIMARY.close_databases(session, timeline=1)
-            operator.execute("COMMIT PREPARED 'grant'")
-
-        await STALE_PRIMARY.close_databases(session, timeline=1)
-
-        with pytest.raises(psycopg.OperationalError, match="not currently accepting"):
-            psycopg.connect(connection_string, options=OVERRIDE)
-        await STALE_PRIMARY.open_databases(session)
-        assert is_open(instance, "locked")
-        assert not await session.fetch_rows("TABLE pg_db_role_setting")
-
-
 @pytest.mark.parametrize(
     "statement",
     [
@@ -130,18 +112,8 @@ async def test_one_database_does_not_keep_the_others_open(instance, statement):
 
             assert not is_open(instance, "other")
             await STALE_PRIMARY.open_databases(session)
+            await admit_clients(session)
             assert is_open(instance, "other")
-
-
-async def test_end_of_a_closure_keeps_the_login_block_of_a_held_copy(instance):
-    execute_statement(instance, f"{GRANT}; {PREPARE}", "locked")
-    async with open_session(instance) as session:
-        await LoginBlock(session, "locked").block_logins()
-        await STALE_PRIMARY.close_databases(session, timeline=1)
-
-        await STALE_PRIMARY.open_databases(session)
-
-    assert not is_open(instance, "locked")
 
 
 @pytest.mark.parametrize(
@@ -179,7 +151,6 @@ async def test_database_whose_settings_are_locked_is_closed_on_the_unix_socket(i
     instance.crash()
     instance.start("-o", f"-k {instance.data_directory}")
     lock_grants_and_settings(instance)
-    rules = (path := instance.pgdata / "pg_hba.conf").read_bytes()
     assert is_socket_open("locked")
     async with open_session(instance) as session:
         await STALE_PRIMARY.close_databases(session, timeline=1)
@@ -188,16 +159,17 @@ async def test_database_whose_settings_are_locked_is_closed_on_the_unix_socket(i
         await STALE_PRIMARY.open_databases(session)
         await admit_clients(session)
     assert is_socket_open("locked")
-    assert path.read_bytes() == rules
 
 
-@pytest.mark.xfail(reason="runbook-5", strict=True, raises=AssertionError)
 async def test_database_whose_settings_are_locked_is_closed_with_read_only_rules(instance):
     make_rules_read_only(instance)
     instance.crash()
     instance.start()
     lock_grants_and_settings(instance)
     async with open_session(instance) as session:
+        await admit_clients(session)
+        assert is_open(instance, "locked")
+
         await STALE_PRIMARY.close_databases(session, timeline=1)
 
     assert not is_open(instance, "locked")
@@ -209,11 +181,11 @@ async def test_hba_rule_rejects_only_its_database(instance, name):
     rules = (path := instance.pgdata / "pg_hba.conf").read_bytes()
     async with open_session(instance) as session:
         for _ in range(2):
-            await reject_database(session, name)
+            await set_rejected_databases(session, [name])
 
         assert not is_open(instance, quote(name))
         assert is_open(instance, "other")
-        await admit_clients(session)
+        await set_rejected_databases(session, [])
     assert is_open(instance, quote(name))
     assert path.read_bytes() == rules
 
@@ -222,15 +194,46 @@ async def test_hba_rule_rejects_only_its_database(instance, name):
 async def test_hba_rules_are_removed_after_an_editor_has_changed_the_line_ends(instance, line_end):
     rules = (path := instance.pgdata / "pg_hba.conf").read_bytes()
     async with open_session(instance) as session:
-        await reject_database(session, "locked")
-        await set_replication_blocked(session, is_blocked=True)
-        path.write_bytes(path.read_bytes().replace(b"\n", line_end))
+        await set_rejected_databases(session, ["locked"])
+        legacy_rule = b"host replication all all reject # tenantshift\n"
+        path.write_bytes((legacy_rule + path.read_bytes()).replace(b"\n", line_end))
 
-        await admit_clients(session)
-        await set_replication_blocked(session, is_blocked=False)
+        await set_rejected_databases(session, [])
+        await remove_replication_blocks(session)
 
     assert path.read_bytes() == rules.replace(b"\n", line_end)
     assert is_open(instance, "locked")
+
+
+@pytest.mark.parametrize("owner", ["quarantine", "held_copy"])
+async def test_login_block_of_an_earlier_release_ends_with_its_own_reason(instance, owner):
+    execute_statement(instance, f"ALTER DATABASE locked SET work_mem = 8192; {LOGIN_BLOCK}")
+    row = "'locked'::name" if owner == "quarantine" else "'other'::name"
+    execute_statement(
+        instance,
+        "CREATE TABLE information_schema.tenantshift_stale_primary AS "
+        f"SELECT {row} datname, NULL::text standby, 1 timeline",
+    )
+    async with open_session(instance) as session:
+        await STALE_PRIMARY.open_databases(session)
+        if owner == "held_copy":
+            assert not is_open(instance, "locked")
+            await Fence(session, "locked").remove_login_block()
+
+        settings = await session.fetch_rows("SELECT setconfig FROM pg_db_role_setting")
+    assert settings == [(["work_mem=8192"],)]
+    assert is_open(instance, "locked")
+
+
+async def test_streaming_suspension_of_an_earlier_release_is_removed(instance):
+    instance.change_setting("primary_conninfo", "tenantshift_stale_primary=1 host=primary")
+    instance.reload()
+    (segment := instance.pgdata / "pg_stat_tmp/tenantshift_wal_1_2").touch()
+    async with open_session(instance) as session:
+        await remove_replication_blocks(session)
+
+        assert await session.fetch_value("SHOW primary_conninfo") == "host=primary"
+    assert not segment.exists()
 
 
 def test_new_generation_keeps_the_session_that_resolves_a_prepared_grant(create_cluster):
@@ -243,7 +246,7 @@ def test_new_generation_keeps_the_session_that_resolves_a_prepared_grant(create_
     restart_source_without_target(cluster, moving)
     wait_for_database(cluster, "db-0", resident)
 
-    with psycopg.connect(connection_string, options=OVERRIDE, autocommit=True) as operator:
+    with connect_as_operator(cluster, connection_string) as operator:
         agents = [cluster.get_process(f"db-0-{index}") for index in range(2)]
         for agent in agents:
             agent.kill()

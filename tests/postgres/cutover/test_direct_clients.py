@@ -80,7 +80,6 @@ def test_quarantine_closes_the_databases_of_an_external_server(create_cluster, h
         start_instance()
         cluster = add_external_server(create_cluster, [instance])
         agents = cluster.get_processes(server="db-0")
-        assert ("admission_file" in cluster.run_command("doctor").stdout) != has_admission_file
         cluster.run_json("tenant", "create", TENANT)
         with instance.connect(TENANT) as connection:
             connection.execute("CREATE TABLE note AS SELECT 'old' AS body")
@@ -98,10 +97,10 @@ def test_quarantine_closes_the_databases_of_an_external_server(create_cluster, h
         start_instance()
 
         with contextlib.ExitStack() as cleanup:
-            if has_admission_file:
-                with pytest.raises(psycopg.OperationalError, match=REFUSAL):
-                    instance.connect(TENANT)
-            else:
+            with pytest.raises(psycopg.OperationalError, match=REFUSAL):
+                instance.connect(TENANT)
+            if not has_admission_file:
+                instance.open_gates()
                 early = cleanup.enter_context(contextlib.closing(instance.connect(TENANT)))
             for agent in agents:
                 agent.start()
@@ -157,8 +156,7 @@ def test_disk_from_before_a_rebuild_is_closed(create_cluster):
         assert read_note(lambda: instance.connect(TENANT)) is None
 
 
-@pytest.mark.xfail(reason="docs 4", strict=True, raises=AssertionError)
-def test_old_disk_without_an_admission_file_is_closed_from_its_start(create_cluster):
+def test_old_disk_is_closed_from_its_start(create_cluster):
     with run_external_server(standby_count=0) as (instance,):
         cluster = add_external_server(create_cluster, [instance])
         cluster.run_json("tenant", "create", TENANT)
@@ -167,10 +165,11 @@ def test_old_disk_without_an_admission_file_is_closed_from_its_start(create_clus
         cluster.stop()
         copy_disk(instance, "backup")
         instance.start()
+        instance.open_gates()
         with instance.connect(TENANT) as connection:
             connection.execute("UPDATE note SET body = 'new'")
         restore_disk(instance, "backup")
 
         instance.start()
 
-        assert read_note(lambda: instance.connect(TENANT)) != "old"
+        assert read_note(lambda: instance.connect(TENANT)) is None

@@ -14,6 +14,7 @@ from tests.postgres.support.connections import (
     create_postgres_cluster,
     get_primary_instance,
     get_standby_agent,
+    is_primary_instance,
     list_databases,
     list_instances,
     wait_for_problem,
@@ -222,18 +223,22 @@ def prepare_grant(cluster, tenant, statement="SELECT"):
 
 
 def prepare_grant_and_settings(cluster, tenant):
-    """Also lock the database's settings and a role's, so that no login block can be stored."""
+    """Also lock the database's settings and a role's."""
     statement = f'ALTER ROLE CURRENT_USER IN DATABASE "{tenant}" SET work_mem = 8192'
     prepare_grant(cluster, tenant, f'{statement}; ALTER DATABASE "{tenant}" SET work_mem = 8192')
 
 
-def restart_source_without_target(cluster, tenant):
+def restart_source_without_target(cluster, tenant, has_read_only_rules=False):
     """Return the ID of a cancelled move of `tenant`, which ends once the target is started."""
     instance, agents = cluster.get_process("db-0-postgres-0"), list_agents(cluster, "db-0")
     step = "server.before_export_started"
     with cluster.pause_operation_at(step, "move", tenant, "--to=db-1") as move:
         kill_processes(*list_agents(cluster, "db-1"), *agents, instance)
-    start_processes(instance, *agents)
+    instance.start()
+    if has_read_only_rules:
+        wait_until(lambda: is_primary_instance(cluster, instance), "PostgreSQL runs")
+        (instance.data_directory / "pg_hba.conf").chmod(0o400)
+    start_processes(*agents)
     cluster.create_admin_client().send_request("POST", f"/v1/operations/{move.id}/cancel")
     return move.id
 
@@ -241,6 +246,21 @@ def restart_source_without_target(cluster, tenant):
 def read_connection_string(cluster, tenant):
     with connect_to_server(cluster, "db-0", tenant) as connection:
         return make_conninfo(connection.info.dsn, password=connection.info.password)
+
+
+def connect_as_operator(cluster, connection_string):
+    """Follows the documented steps that reach a database which a rule closes."""
+    path = cluster.get_process("db-0-postgres-0").data_directory / "pg_hba.conf"
+    path.write_text(f"host all postgres all scram-sha-256\n{path.read_text()}")
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute("SELECT pg_reload_conf()")
+
+    def try_login():
+        with contextlib.suppress(psycopg.OperationalError):
+            name = "tenantshift-operator"
+            return psycopg.connect(connection_string, application_name=name, autocommit=True)
+
+    return wait_until(try_login, "the rule is loaded")
 
 
 def read_database_settings(cluster):
@@ -251,8 +271,6 @@ def read_database_settings(cluster):
 def test_prepared_grant_of_a_held_copy_closes_only_its_database(two_phase_cluster):
     cluster = two_phase_cluster
     moving, resident = cluster.create_tenants("db-0", 2, file_count=0)
-    with connect_to_server(cluster, "db-0") as connection:  # It overrides a database's setting.
-        connection.execute("ALTER ROLE CURRENT_USER SET session_preload_libraries = plpgsql")
     settings = read_database_settings(cluster)
     connection_string = read_connection_string(cluster, moving)
     prepare_grant(cluster, moving)
@@ -261,11 +279,8 @@ def test_prepared_grant_of_a_held_copy_closes_only_its_database(two_phase_cluste
 
     wait_for_database(cluster, "db-0", resident)
     assert not accepts_connections(cluster, "db-0", moving)
-    with (
-        psycopg.connect(connection_string, replication="database", autocommit=True) as sender,
-        pytest.raises(psycopg.errors.ReadOnlySqlTransaction),
-    ):
-        sender.execute("CREATE TABLE note ()")
+    with pytest.raises(psycopg.OperationalError, match=r"pg_hba\.conf rejects"):
+        psycopg.connect(connection_string, replication="database")
     cluster.start()
     cluster.wait_for_operation(move_id)
     wait_for_database(cluster, "db-0", moving)
@@ -279,9 +294,9 @@ def test_source_that_cannot_close_a_held_copy_serves_once_the_target_answers(two
     cluster = two_phase_cluster
     moving, resident = cluster.create_tenants("db-0", 2, file_count=0)
     connection_strings = [read_connection_string(cluster, name) for name in (moving, resident)]
-    prepare_grant_and_settings(cluster, moving)
+    prepare_grant(cluster, moving)
 
-    restart_source_without_target(cluster, moving)
+    restart_source_without_target(cluster, moving, has_read_only_rules=True)
 
     wait_for_problem(cluster, "a prepared transaction")
     for connection_string in connection_strings:  # The whole server is closed.
@@ -315,9 +330,8 @@ def test_superseded_copy_with_a_prepared_grant_is_no_second_writer(two_phase_clu
     wait_for_problem(cluster, "only the target knows")
     wait_for_problem(cluster, "a prepared transaction")
     assert not accepts_connections(cluster, "db-0", moved)
-    options = "-c session_preload_libraries="
     with (
-        psycopg.connect(connection_string, options=options, autocommit=True) as connection,
+        connect_as_operator(cluster, connection_string) as connection,
         contextlib.suppress(psycopg.OperationalError),  # The fence follows the commit at once.
     ):
         connection.execute("COMMIT PREPARED 'grant'")
@@ -359,8 +373,6 @@ def test_source_that_cannot_close_a_held_copy_serves_its_other_tenants(two_phase
     connect_as_new_role().close()
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(reason="restore-2", strict=True, raises=TimeoutError)
 def test_source_with_locked_role_settings_serves_its_other_tenants(two_phase_cluster):
     cluster = two_phase_cluster
     moving, resident = cluster.create_tenants("db-0", 2, file_count=0)

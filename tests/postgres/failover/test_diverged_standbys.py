@@ -10,6 +10,7 @@ import pytest
 
 from tenantshift.runtime.libpq import abort_connection
 from tenantshift.verification.polling import wait_until
+from tests.postgres.failover.test_external_standbys import wait_for_streaming_attempt
 from tests.postgres.support.connections import (
     connect_to_instance,
     execute_with_timeout,
@@ -124,7 +125,7 @@ def require_confirmations(*instances):
         instance.change_setting("synchronous_standby_names", "walreceiver")
 
 
-def promote_with_unsent_wal(first, second):
+def leave_unsent_wal(first, second):
     first.change_setting("primary_conninfo", f"postgresql://postgres@{second.address}")
     first.change_setting("wal_retrieve_retry_interval", "100ms")
     with first.connect() as connection:
@@ -133,7 +134,6 @@ def promote_with_unsent_wal(first, second):
         connection.execute(f"SET synchronous_commit = local; {LARGE_COMMIT}")
     first.crash()
     second.start()
-    second.promote()
 
 
 def assert_standby_confirms_nothing(first, second):
@@ -149,7 +149,8 @@ def test_diverged_standby_confirms_no_commit_of_an_adopted_server(create_cluster
     with run_external_server() as (first, second):
         require_confirmations(first, second)
         add_external_server(create_cluster, [first, second])
-        promote_with_unsent_wal(first, second)
+        leave_unsent_wal(first, second)
+        second.promote()
         with second.connect() as connection:
             query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
             wait_until(lambda: fetch_value(connection, query), "an agent waits for a standby")
@@ -157,9 +158,27 @@ def test_diverged_standby_confirms_no_commit_of_an_adopted_server(create_cluster
         assert_standby_confirms_nothing(first, second)
 
 
-@pytest.mark.xfail(reason="failover-1", raises=AssertionError)
-def test_diverged_standby_confirms_no_commit_before_an_agent_connects():
+@pytest.mark.parametrize("follows_before_promotion", [False, True])
+def test_diverged_standby_confirms_no_commit_before_an_agent_connects(
+    create_cluster, follows_before_promotion
+):
     with run_external_server() as (first, second):
         require_confirmations(first, second)
-        promote_with_unsent_wal(first, second)
-        assert_standby_confirms_nothing(first, second)
+        cluster = add_external_server(create_cluster, [first, second])
+        cluster.stop()
+        leave_unsent_wal(first, second)
+        second.open_gates()  # as an agent does after each start of a standby
+        (first.pgdata / "standby.signal").touch()
+        if follows_before_promotion:
+            first.start()
+            with second.connect() as connection:
+                query = "SELECT count(*) FROM pg_stat_replication WHERE flush_lsn > sent_lsn"
+                wait_until(lambda: fetch_value(connection, query), "the diverged standby follows")
+
+        second.promote()
+
+        if not follows_before_promotion:
+            first.start()
+            wait_for_streaming_attempt(first)
+        with second.connect() as connection:
+            assert execute_with_timeout(connection, COMMIT, 2) is None

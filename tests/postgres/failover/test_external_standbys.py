@@ -88,6 +88,7 @@ def restart_with_old_disk(primary, standby):
     primary.crash()
     subprocess.run(["cp", "--archive", primary.pgdata, backup], check=True)
     primary.start()
+    primary.open_gates()
     write_wal(primary, 100_000)
     insert_replicated_row(primary, standby, "")
     primary.crash()
@@ -97,10 +98,13 @@ def restart_with_old_disk(primary, standby):
     return latest_disk
 
 
-def make_rules_read_only(instance):
+def make_rules_read_only(instance, rules=None):
+    """From the next start, `instance` has `rules`, or else gated ones."""
     directory = instance.data_directory / "read-only"
     directory.mkdir()
-    instance.change_setting("hba_file", shutil.copy(instance.pgdata / "pg_hba.conf", directory))
+    gates = f"@{instance.pgdata}/postmaster.opts,@{instance.pgdata}/postmaster.pid"
+    (directory / "pg_hba.conf").write_text(rules or f"host postgres,{gates} all all trust\n")
+    instance.change_setting("hba_file", directory / "pg_hba.conf")
     (directory / "pg_hba.conf").chmod(0o444)
     directory.chmod(0o555)
 
@@ -124,6 +128,7 @@ def test_standby_streams_again_once_the_latest_disk_is_back(cluster, instances):
 
     primary.start()
 
+    primary.wait_until_open(TENANT)
     with primary.connect(TENANT) as connection:
         connection.execute("INSERT INTO note VALUES ('')")
     wait_until(lambda: count_rows(standby) == 2, "the standby streams")
@@ -189,6 +194,7 @@ def test_flipped_wal_bit_is_found_after_the_primary_has_passed_the_standby(
     flip_wal_bit(primary, "<marker>")
 
     primary.start()
+    primary.open_gates()  # as on a server whose rules are not gated
     assert count_rows(primary) == 0
     write_wal(primary, byte_count)
     if has_standby_reconnected:
@@ -220,6 +226,7 @@ def test_gateway_does_not_use_a_restarted_primary_before_an_agent_has(cluster, i
         flip_wal_bit(primary, "<marker>")
 
         primary.start()
+        primary.open_gates(replication=False)
 
         assert count_rows(primary) == 0
         assert execute_with_timeout(pooled, COUNT_QUERY, timeout_seconds=5) is None
@@ -283,15 +290,15 @@ def test_unlisted_standby_is_remembered_across_restarts(instances, create_cluste
     wait_until(lambda: "standby_count=1" in cluster.run_command("status").stdout, "it is reported")
 
 
-def test_old_disk_is_closed_although_neither_instance_accepts_a_change(cluster, instances):
+def test_old_disk_is_closed_although_its_rules_are_not_gated(cluster, instances):
     primary, standby = instances
-    make_rules_read_only(primary)
-    (standby.pgdata / "postgresql.auto.conf.tmp").mkdir()
+    make_rules_read_only(primary, "host all,replication all all trust\n")
     restart_with_old_disk(primary, standby)
+    wait_until(lambda: count_rows(primary) is None, "an agent has closed it")
     assert_primary_serves_nobody(cluster, primary, standby)
 
 
-def test_standby_is_suspended_until_its_promotion_if_the_rules_are_read_only(cluster, instances):
+def test_standby_is_protected_until_its_promotion_if_the_rules_are_read_only(cluster, instances):
     primary, standby = instances
     make_rules_read_only(primary)
     restart_with_old_disk(primary, standby)
@@ -304,8 +311,6 @@ def test_standby_is_suspended_until_its_promotion_if_the_rules_are_read_only(clu
 
     wait_until(lambda: cluster.get_servers()["db-0"]["healthy"], "the agents serve the standby")
     assert count_rows(standby) == 1
-    with standby.connect() as connection:
-        assert "tenantshift" not in fetch_value(connection, "SHOW primary_conninfo")
 
 
 def test_standby_that_lacks_a_switched_segments_padding_is_not_ahead(cluster, instances):
@@ -335,49 +340,29 @@ def test_standby_that_lacks_a_switched_segments_padding_is_not_ahead(cluster, in
             assert count_rows(primary) == 1
 
 
-@pytest.mark.xfail(reason="reports-2", strict=True, raises=subprocess.CalledProcessError)
-def test_standby_that_reconnects_before_any_check_can_be_promoted(cluster, instances):
-    primary, standby = instances
-    kill_agents(cluster)
-    restart_with_old_disk(primary, standby)
-    write_wal(primary, 500_000)
-    with standby.connect() as connection:
-        query = "SELECT pg_last_wal_receive_lsn() > pg_last_wal_replay_lsn()"
-        wait_until(lambda: fetch_value(connection, query), "the standby's WAL is overwritten")
-    assert_primary_serves_nobody(cluster, primary, standby)
-    primary.crash()
-
-    standby.promote()
-
-    assert count_rows(standby) == 1
-
-
+@pytest.mark.parametrize("fault", ["old_disk", "flipped_bit"])
 @pytest.mark.parametrize("byte_count", [500_000, 50_000_000])
-def test_overwritten_wal_is_restored_if_an_agent_ran_while_the_primary_was_down(
-    cluster, instances, byte_count
+def test_standby_that_reconnects_before_any_check_can_be_promoted(
+    cluster, instances, fault, byte_count
 ):
     primary, standby = instances
-    insert_replicated_row(primary, standby, "<marker>")
-    primary.crash()
-    with standby.connect() as connection:
-
-        def is_saved():
-            lsn = fetch_value(connection, "SELECT pg_last_wal_replay_lsn() - '0/0'")
-            return any(standby.pgdata.glob(f"pg_stat_tmp/tenantshift_wal_*_{lsn}"))
-
-        wait_until(is_saved, "the standby's segment is saved")
-        kill_agents(cluster)  # The standby then reconnects first.
+    kill_agents(cluster)
+    if fault == "old_disk":
+        restart_with_old_disk(primary, standby)
+    else:
+        insert_replicated_row(primary, standby, "<marker>")
+        primary.crash()
         flip_wal_bit(primary, "<marker>")
         primary.start()
-        write_wal(primary, byte_count)
-        query = "SELECT pg_last_wal_receive_lsn() > pg_last_wal_replay_lsn()"
-        wait_until(lambda: fetch_value(connection, query), "the standby's WAL is overwritten")
-
+    write_wal(primary, byte_count)
+    wait_for_streaming_attempt(standby)
+    assert count_rows(primary) is None
     assert_primary_serves_nobody(cluster, primary, standby)
-    wait_until(lambda: "promote the most" in cluster.run_command("status").stdout, "the advice")
+    assert "promote the most" in cluster.run_command("status").stdout
     primary.crash()
+
     standby.promote()
 
     standby.crash()  # Its crash recovery needs the whole segment.
     standby.start()
-    assert count_rows(standby) == 1
+    assert wait_until(lambda: count_rows(standby), "an agent admits clients") == 1

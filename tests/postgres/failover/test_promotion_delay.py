@@ -6,7 +6,11 @@ import shlex
 
 import pytest
 
-from tenantshift.postgres.failover.promotion_delay import add_promotion_delay, has_promotion_delay
+from tenantshift.postgres.failover.promotion_delay import (
+    CLOSING_PREFIX,
+    add_promotion_delay,
+    has_promotion_delay,
+)
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import (
     connect_to_instance,
@@ -73,7 +77,7 @@ def test_patroni_keeps_the_delay_and_no_lease_is_granted_while_it_overrides_that
     cluster.start()
     for instance in (old_primary, new_primary):
         with connect_to_instance(cluster, instance) as connection:
-            assert fetch_value(connection, SHOW_COMMAND) == "sleep 4"
+            assert fetch_value(connection, SHOW_COMMAND) == f"{CLOSING_PREFIX}sleep 4"
 
     setting = "postgresql.recovery_conf.recovery_end_command=pwd"
     with contextlib.closing(connect_to_tenant(cluster, tenant)) as pooled:
@@ -88,4 +92,4 @@ def test_patroni_keeps_the_delay_and_no_lease_is_granted_while_it_overrides_that
 
     wait_until(is_pooled_query_answered, "the gateway has a lease again")
     with connect_to_instance(cluster, old_primary) as connection:
-        assert fetch_value(connection, SHOW_COMMAND) == "sleep 4; pwd"
+        assert fetch_value(connection, SHOW_COMMAND) == f"{CLOSING_PREFIX}sleep 4; pwd"

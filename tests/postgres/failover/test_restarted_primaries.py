@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 
-from tenantshift.postgres.fencing.replication_block import BLOCKING_RULE
 from tenantshift.verification.polling import wait_until
 from tests.postgres.cutover.test_direct_clients import copy_disk, restore_disk
 from tests.postgres.failover.test_external_standbys import (
@@ -71,6 +70,7 @@ def lose_commit(cluster, primary, standby):
     kill_agents(cluster)
     copy_disk(primary, "backup")
     primary.start()
+    primary.open_gates()
     write_wal(primary, 100_000)
     insert_replicated_row(primary, standby, "")
     restore_disk(primary, "backup")
@@ -95,6 +95,7 @@ def test_old_disk_waits_for_the_standby_that_does_not_answer(cluster, instances)
     wait_for_streaming_attempt(current)
     primary.crash()
     current.promote()
+    current.open_gates(replication=False)
     assert count_rows(current) == 1
 
 
@@ -116,7 +117,6 @@ def test_intact_primary_serves_once_its_standby_is_compared_or_given_up(
 
     wait_for_takeover(cluster, generation)
     insert_replicated_row(primary, other, "")
-    assert BLOCKING_RULE not in (primary.pgdata / "pg_hba.conf").read_text()
 
 
 def test_absent_standby_delays_nothing_unless_it_may_have_a_lost_commit(cluster, instances):
@@ -162,6 +162,7 @@ def test_primary_that_is_promoted_at_its_restart_is_compared(cluster, instances,
 
 def promote_and_clone(primary, standbys):
     restart_through_promotion(primary)
+    primary.open_gates(clients=False)  # An operator overrides the gate, which stops these clones.
     for standby in standbys:
         standby.clone(primary)
         standby.start()
@@ -226,11 +227,9 @@ def test_promoted_standby_serves_only_if_no_other_is_ahead(cluster, instances, i
         assert count_rows(candidate) == 1
 
 
-def test_rule_that_precedes_the_start_protects_a_standby_without_any_agent(cluster, instances):
+def test_closed_start_protects_a_standby_without_any_agent(cluster, instances):
     primary, standby, _ = instances
     lose_commit(cluster, primary, standby)
-    rules = primary.pgdata / "pg_hba.conf"
-    rules.write_text(f"{BLOCKING_RULE}\n{rules.read_text()}")
     primary.start()
     with primary.connect() as connection:
         connection.execute("SET synchronous_commit = local")

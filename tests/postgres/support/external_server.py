@@ -17,15 +17,16 @@ from tests.postgres.support.connections import MAJOR_VERSION, fetch_value
 SERVICE_USER = "postgres" if os.geteuid() == 0 else None
 
 
-def run_program(name, *arguments, group=None):
-    argv = [find_server_directory(MAJOR_VERSION) / name, *arguments]
+def run_program(name, *arguments, group=None, major_version=MAJOR_VERSION):
+    argv = [find_server_directory(major_version) / name, *arguments]
     subprocess.run(
         argv, check=True, user=SERVICE_USER, group=group, cwd="/", stdout=subprocess.DEVNULL
     )
 
 
 class ExternalInstance:
-    def __init__(self, data_directory):
+    def __init__(self, data_directory, major_version=MAJOR_VERSION):
+        self.major_version = major_version
         self.data_directory = data_directory
         self.pgdata = data_directory / "pgdata"
         self.port = allocate_loopback_port()
@@ -33,10 +34,13 @@ class ExternalInstance:
         data_directory.mkdir()
         shutil.chown(data_directory, SERVICE_USER or os.geteuid())
 
+    def run_program(self, name, *arguments, group=None):
+        run_program(name, *arguments, group=group, major_version=self.major_version)
+
     def start(self, *flags, group=None):
         options = f"-p {self.port} -h 127.0.0.1 -k '' --wal_level=logical"
         log_file = self.data_directory / "log"
-        run_program(
+        self.run_program(
             "pg_ctl",
             "start",
             "-D",
@@ -59,7 +63,7 @@ class ExternalInstance:
 
     def crash(self):
         if (self.pgdata / "postmaster.pid").exists():
-            run_program("pg_ctl", "stop", "-D", self.pgdata, "--mode=immediate")
+            self.run_program("pg_ctl", "stop", "-D", self.pgdata, "--mode=immediate")
 
     def crash_backend(self):
         """Returns after the postmaster's own crash recovery, which keeps its start time."""
@@ -79,30 +83,58 @@ class ExternalInstance:
             connection.execute(f"ALTER SYSTEM SET {name} = '{value}'")
             connection.execute("SELECT pg_reload_conf()")
 
+    def open_gates(self, clients=True, replication=True):
+        """Runs the documented commands that admit connections without an agent."""
+        if clients:
+            with (self.pgdata / "postmaster.opts").open("a") as file:
+                file.write('" " all # tenantshift-admitted')
+        if replication:
+            with (self.pgdata / "postmaster.pid").open("a") as file:
+                file.write('" " replication # tenantshift-admitted')
+        self.reload()
+
+    def reload(self):
+        with self.connect() as connection:
+            load_time = fetch_value(connection, "SELECT pg_conf_load_time()")
+            connection.execute("SELECT pg_reload_conf()")
+            query = "SELECT pg_conf_load_time() <> %s"
+            wait_until(lambda: fetch_value(connection, query, load_time), "a reload")
+
+    def wait_until_open(self, database):
+        def is_open():
+            with contextlib.suppress(psycopg.OperationalError), self.connect(database):
+                return True
+
+        wait_until(is_open, f"{self.address} admits clients to {database}")
+
     def promote(self):
-        run_program("pg_ctl", "promote", "-D", self.pgdata, "--timeout=180")
+        self.run_program("pg_ctl", "promote", "-D", self.pgdata, "--timeout=180")
 
     def clone(self, primary):
         self.crash()
         shutil.rmtree(self.pgdata, ignore_errors=True)
         url = f"postgresql://postgres@{primary.address}"
-        run_program("pg_basebackup", "-d", url, "-D", self.pgdata, "-R", "--checkpoint=fast")
+        self.run_program("pg_basebackup", "-d", url, "-D", self.pgdata, "-R", "--checkpoint=fast")
 
     def connect(self, database="postgres"):
         return psycopg.connect(f"postgresql://postgres@{self.address}/{database}", autocommit=True)
 
 
 @contextlib.contextmanager
-def run_external_server(standby_count=1):
+def run_external_server(standby_count=1, major_version=MAJOR_VERSION):
     """Yields the primary and its asynchronous standbys."""
     directory = create_cluster_directory("external")
-    primary, *standbys = (ExternalInstance(directory / str(i)) for i in range(1 + standby_count))
+    primary, *standbys = (
+        ExternalInstance(directory / str(i), major_version) for i in range(1 + standby_count)
+    )
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(shutil.rmtree, directory)
         for instance in (primary, *standbys):
             cleanup.callback(instance.print_log_tail)
             cleanup.callback(instance.crash)
-        run_program("initdb", "-D", primary.pgdata, "-U", "postgres", "-A", "trust", "-E", "UTF8")
+        primary.run_program(
+            "initdb", "-D", primary.pgdata, "-U", "postgres", "-A", "trust", "-E", "UTF8"
+        )
         primary.start()
         for standby in standbys:
             standby.clone(primary)

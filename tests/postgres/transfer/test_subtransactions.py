@@ -9,8 +9,10 @@ from tenantshift.verification.polling import wait_until
 from tests.postgres.failover.test_external_standbys import (
     TENANT,
     count_rows,
+    give_up_commits,
     insert_replicated_row,
     kill_agents,
+    wait_for_streaming_attempt,
     write_wal,
 )
 from tests.postgres.support.connections import (
@@ -74,7 +76,7 @@ def test_server_under_patroni_gets_a_primary(create_cluster, restarts):
     assert any("standby_needs_crash_recovery" in item.log_file.read_text() for item in instances)
 
 
-def test_adopted_primary_opens_although_its_standby_needs_wal_first(create_cluster):
+def test_adopted_primary_waits_for_the_operator_if_its_standby_needs_wal_first(create_cluster):
     with run_external_server() as (primary, standby):
         primary.change_setting("synchronous_standby_names", "*")
         cluster = add_external_server(create_cluster, [primary, standby])
@@ -88,12 +90,15 @@ def test_adopted_primary_opens_although_its_standby_needs_wal_first(create_clust
         primary.start()
         wait_until(lambda: "Start that standby" in cluster.run_command("status").stdout, "it waits")
 
-        standby.start()
+        standby.start("--no-wait")
 
+        wait_for_streaming_attempt(standby)
+        assert count_rows(primary) is None
+        give_up_commits(cluster)
         wait_until(lambda: count_rows(primary) == 1, "the primary is open")
+        wait_until(lambda: count_rows(standby) == 1, "the standby streams")
 
 
-@pytest.mark.xfail(reason="pgcheck-4", raises=AssertionError)
 def test_standby_that_needs_wal_keeps_a_commit_that_its_primary_lacks(create_cluster):
     with run_external_server() as (primary, standby):
         primary.change_setting("synchronous_standby_names", "*")
@@ -120,6 +125,6 @@ def test_standby_that_needs_wal_keeps_a_commit_that_its_primary_lacks(create_clu
 
         standby.start("--no-wait")
 
-        with contextlib.suppress(TimeoutError):
-            wait_until(is_overwritten, "the standby has streamed")
+        for _ in range(5):  # 25 s. An earlier release let the standby stream after 11 s.
+            wait_for_streaming_attempt(standby)
         assert not is_overwritten()

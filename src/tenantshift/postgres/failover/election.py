@@ -11,6 +11,7 @@ from typing import Any
 
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.postgres.failover import takeover
+from tenantshift.postgres.failover.gate_monitor import refuse_open_start
 from tenantshift.postgres.failover.instance_marker import plan_instance_claim
 from tenantshift.postgres.failover.lost_commits import mark_lost_commits
 from tenantshift.postgres.failover.peers import probe_agents
@@ -23,6 +24,7 @@ from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.state.ledger_store import read_identity, start_generation
 from tenantshift.postgres.state.settings import AgentSettings
+from tenantshift.postgres.state.standbys import LEAVE_FORK_SEGMENT
 from tenantshift.protocol import membership
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotPrimaryError
 from tenantshift.protocol.membership import ServerAssignment
@@ -34,7 +36,7 @@ TAKEOVER_TIMEOUT_SECONDS = 15.0
 LOCAL_AGENT_WAIT_SECONDS = 1.5
 
 
-class Election:
+class AgentElection:
     """What one agent knows about its server's assignment, its peer and the latest commit."""
 
     def __init__(
@@ -115,6 +117,8 @@ class Election:
             asyncio.get_running_loop().call_later(TAKEOVER_TIMEOUT_SECONDS, session.close)
             stored = await read_identity(session)
             claim = [] if stored else await plan_instance_claim(host)
+            if stored is None and assignment.configuration.primary is None:
+                await refuse_open_start(host)
             takeover.check_single_primary(await list_rival_primaries(primaries), stored)
             if stored and takeover.is_stored_assignment_newer(stored.assignment, assignment):
                 # The next heartbeat shows it to a catalog that has registered the server anew.
@@ -143,6 +147,7 @@ class Election:
                 self.needs_ledger_check = True
             if EMPTY_LOG_POSITION < log_end < last_position:
                 await mark_lost_commits(session)
+            await session.execute(LEAVE_FORK_SEGMENT)
             await check.admit_standbys()
             generation = takeover.choose_generation(
                 max(stored_generation, last_position.generation), assignment, host.timeline

@@ -3,6 +3,10 @@
 PostgreSQL runs `recovery_end_command` after a standby has stopped streaming, and before it accepts
 a write, whichever tool promotes it. A lease starts before a synchronous commit, which the standby
 received before it stopped. So every lease has expired after a sleep of one lease's duration.
+
+The command first closes the replication gate, and ends the postmaster's WAL senders. A diverged
+standby could otherwise confirm commits that it lacks, until an agent has made the new primary leave
+the WAL segment of the fork.
 """
 
 import asyncio
@@ -14,7 +18,11 @@ from typing import Any
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.problems import ProblemBoard
+from tenantshift.postgres.failover.gate_monitor import OPEN_START
 from tenantshift.postgres.failover.primary_lease import PrimaryConfirmer
+from tenantshift.postgres.fencing.gated_rules import Audience
+from tenantshift.postgres.fencing.server_files import build_program_statement
+from tenantshift.postgres.fencing.start_gate import build_closing_command
 from tenantshift.postgres.sql.hosts import PrimaryHost, connect_with_timeout
 from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
@@ -25,6 +33,11 @@ from tenantshift.protocol.problems import Problem
 
 SETTING = "recovery_end_command"
 DELAY_COMMAND = f"sleep {PRIMARY_LEASE_SECONDS}"
+CLOSING_PREFIX = (
+    f"{build_closing_command(Audience.REPLICATION)}; p=$(head -n 1 postmaster.pid); kill -HUP $p; "
+    "for c in $(cat /proc/$p/task/$p/children); do "
+    "grep -qs walsender /proc/$c/cmdline && kill $c; done; "
+)
 INSTANCE_TIMEOUT_SECONDS = 5.0
 RELOAD_POLL_COUNT = 20
 RELOAD_POLL_SECONDS = 0.05
@@ -39,12 +52,16 @@ WHERE (pg_stat_file(path, true)).size IS NOT NULL
 
 
 def has_promotion_delay(command: str) -> bool:
-    match = _DELAY_PATTERN.match(command)
+    match = _DELAY_PATTERN.match(command.removeprefix(CLOSING_PREFIX))
     return match is not None and int(match[1]) >= PRIMARY_LEASE_SECONDS
 
 
 def add_promotion_delay(command: str) -> str:
-    return f"{DELAY_COMMAND}; {command}" if command else DELAY_COMMAND
+    """Return `command` with the closing prefix and the delay, each once."""
+    command = command.removeprefix(CLOSING_PREFIX)
+    if not has_promotion_delay(command):
+        command = f"{DELAY_COMMAND}; {command}" if command else DELAY_COMMAND
+    return CLOSING_PREFIX + command
 
 
 class PromotionDelayMonitor:
@@ -89,10 +106,11 @@ class PromotionDelayMonitor:
                     for address, parameters in self._host.other_hosts.items()
                 )
                 problems = [problem for problem in results if problem]
-                if not problems:  # Its clones inherit the setting, and it can become a standby.
+                if not any(problem.is_critical for problem in problems):
+                    # Its clones inherit the setting, and it can become a standby.
                     await _install_delay(session, manager)
         self._problems.set_problems("promotion_delay", problems)
-        await self._confirmer.set_suspension(bool(problems))
+        await self._confirmer.set_suspension(any(problem.is_critical for problem in problems))
 
     async def _check_standby(
         self, address: str, parameters: Mapping[str, Any], manager: SettingsManager
@@ -101,12 +119,21 @@ class PromotionDelayMonitor:
         with contextlib.suppress(SessionLostError):
             async with connect_with_timeout(parameters, INSTANCE_TIMEOUT_SECONDS) as session:
                 if command := await _install_delay(session, manager):
+                    next_step = manager.describe_recovery_change(SETTING, command)
+                    if has_promotion_delay(await session.fetch_value(f"SHOW {SETTING}")):
+                        return Problem(
+                            kind=OPEN_START,
+                            message=f"the {SETTING} of the standby {address} does not close "
+                            "replication, so a diverged standby could confirm its commits",
+                            next_step=next_step,
+                            blocks_imports=True,
+                        )
                     return Problem(
                         kind="promotion_delay_missing",
                         message=f"the {SETTING} of the standby {address} does not begin with "
                         f"`{DELAY_COMMAND}`, so a gateway could read old data after its promotion, "
                         "and queues this server's transactions",
-                        next_step=manager.describe_recovery_change(SETTING, command),
+                        next_step=next_step,
                         is_critical=True,
                         blocks_imports=True,
                     )
@@ -116,13 +143,12 @@ class PromotionDelayMonitor:
 async def _install_delay(session: SqlSession, manager: SettingsManager) -> str | None:
     """Return the required command if the instance's configuration overrides it."""
     current = await session.fetch_value(f"SHOW {SETTING}")
-    if has_promotion_delay(current):
+    if (command := add_promotion_delay(current)) == current:
         return None
-    command = add_promotion_delay(current)
     with contextlib.suppress(SqlError):
         await _write_setting(session, manager, command)
         for _ in range(RELOAD_POLL_COUNT):
-            if has_promotion_delay(await session.fetch_value(f"SHOW {SETTING}")):
+            if await session.fetch_value(f"SHOW {SETTING}") == command:
                 return None
             await asyncio.sleep(RELOAD_POLL_SECONDS)
     return command
@@ -137,5 +163,5 @@ async def _write_setting(session: SqlSession, manager: SettingsManager, command:
             value = command.replace("\\", "\\\\").replace("'", "''")
             line = shlex.quote(f"{SETTING} = '{value}'  # required by tenantshift")
             program = f"printf '\\n%s\\n' {line} >> {shlex.quote(path)}"
-            await session.execute(f"COPY (SELECT WHERE false) TO PROGRAM {quote_literal(program)}")
+            await session.execute(build_program_statement(program))
     await session.execute("SELECT pg_reload_conf()")

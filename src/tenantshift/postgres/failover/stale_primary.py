@@ -7,24 +7,29 @@ import asyncio
 import contextlib
 import shlex
 from collections.abc import Mapping
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import psycopg
 import structlog
 from psycopg.conninfo import conninfo_to_dict
 
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.postgres.failover.saved_wal import discard_segments, restore_segment
 from tenantshift.postgres.failover.standby_comparison import (
     ComparisonResult,
     StandbyComparison,
     read_timeline_ends,
 )
-from tenantshift.postgres.failover.streaming_suspension import set_streaming_suspended
 from tenantshift.postgres.failover.superseded_primary import resolve_other_primary
 from tenantshift.postgres.fencing.closed_databases import STALE_PRIMARY
-from tenantshift.postgres.fencing.replication_block import set_replication_blocked
-from tenantshift.postgres.sql.hosts import PrimaryHost, close_after_timeout, connect_with_timeout
+from tenantshift.postgres.fencing.gated_rules import Audience
+from tenantshift.postgres.fencing.legacy_markers import remove_replication_blocks
+from tenantshift.postgres.fencing.start_gate import StartGate
+from tenantshift.postgres.sql.hosts import (
+    STANDBY_TIMEOUT_SECONDS,
+    PrimaryHost,
+    close_after_timeout,
+    connect_to_standby,
+)
 from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
@@ -37,10 +42,8 @@ from tenantshift.postgres.state.standbys import StandbyMonitor
 from tenantshift.postgres.state.synchronous_standbys import parse_synchronous_standbys
 from tenantshift.protocol.errors import RefusedError
 
-STANDBY_TIMEOUT_SECONDS = 8.0
 CHECK_TIMEOUT_SECONDS = 2 * STANDBY_TIMEOUT_SECONDS
 """The standbys are compared concurrently."""
-POLL_INTERVAL_SECONDS = 0.25
 
 _TABLE = "tenantshift.checked_primary"
 # The checkpointer also restarts in the recovery that follows a backend's crash.
@@ -78,8 +81,6 @@ class PrimaryCheck:
         self._host = host
         self._is_launched = self._is_restarted = False
         self._stored: _CheckedPrimary | None = None
-        self._absent: list[str] = []  # if only they keep the primary closed
-        self._delayed_error: StalePrimaryError | None = None
         self._block_lock = asyncio.Lock()
         self.may_lack_commits = True
         """Whether its timeline is allowed to lack commits of an earlier one."""
@@ -94,47 +95,26 @@ class PrimaryCheck:
                 return
             await self._read_start()
             error = await self._close_unless_current()
-        if error and not (self._absent and await self._do_absent_standbys_refuse()):
+        if error:
             raise error
-        self._delayed_error = error
 
     async def admit_standbys(self) -> None:
         if self._is_launched:
             return
         with close_after_timeout(self._primary, CHECK_TIMEOUT_SECONDS):
-            if self._delayed_error:
-                await set_replication_blocked(self._primary, False)
-                await self._do_absent_standbys_refuse()
-                raise self._delayed_error
             if self._current != self._stored:
                 await self._store_check()
             await STALE_PRIMARY.open_databases(self._primary)
-            await _remove_protection(self._primary)
+            await remove_replication_blocks(self._primary)
+            await (await StartGate.load(self._primary)).open(Audience.REPLICATION)
 
-    async def block_replication(self) -> bool:
-        """Return False if that has failed, or does not apply to this server."""
-        if self._is_launched or not self._host.other_hosts:
-            return False
+    async def block_replication(self) -> None:
+        """Keep streaming and Patroni's rewind from overwriting WAL that only a standby has."""
         try:
             async with self._block_lock:
-                await set_replication_blocked(self._primary, True)
-        except SqlError as error:  # A stale primary must be closed regardless.
+                await (await StartGate.load(self._primary)).close(Audience.REPLICATION)
+        except SqlError as error:  # A stale primary's databases must be closed regardless.
             logger.warning("replication_block_failed", error=str(error))
-            return False
-        return True
-
-    async def _do_absent_standbys_refuse(self) -> bool:
-        """Return whether they all replay WAL, but refuse logins for `STANDBY_TIMEOUT_SECONDS`.
-
-        After a transaction with many subtransactions, only new WAL lets a standby accept one.
-        """
-        standbys = [self._host.other_hosts[address] for address in self._absent]
-        deadline = asyncio.get_running_loop().time() + STANDBY_TIMEOUT_SECONDS
-        while asyncio.get_running_loop().time() < deadline:
-            if not all(await gather_all(map(_is_replaying_wal, standbys))):
-                return False
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
-        return True
 
     async def _was_elected_by_quorum(self) -> bool:
         """Patroni promotes at each start. Unless that is forced, only old disks lose commits."""
@@ -192,7 +172,6 @@ class PrimaryCheck:
         if ahead:
             problem = _describe_missing_wal(ahead, states)
         elif self._is_restarted and self._synchronous.may_have_quorum(len(absent), names):
-            self._absent = absent
             problem = (
                 "the primary has restarted, and may lack commits that only "
                 f"{' or '.join(absent)} has. Start that standby, so that an agent can compare them"
@@ -209,23 +188,21 @@ class PrimaryCheck:
 
     async def _check_standby(self, address: str) -> _StandbyResult:
         result = _StandbyResult(ComparisonResult.UNKNOWN)
-        parameters = {**self._host.other_hosts[address], "target_session_attrs": "standby"}
+        parameters = self._host.other_hosts[address]
         replication = {**parameters, "replication": "database"}
         try:
             async with (
-                connect_with_timeout(parameters, STANDBY_TIMEOUT_SECONDS) as standby,
-                connect_with_timeout(replication, STANDBY_TIMEOUT_SECONDS) as sender,
+                connect_to_standby(parameters) as standby,
+                connect_to_standby(replication) as sender,
             ):
                 name = await _read_application_name(standby)
                 comparison = StandbyComparison(self._primary, self._host, standby, sender)
                 state = await comparison.compare_wal(await self._find_first_timeline(address, name))
                 result = _StandbyResult(state, name)
                 if self._is_accepted or state is ComparisonResult.CURRENT:
-                    await _remove_protection(standby)
+                    await remove_replication_blocks(standby)
                 elif state is not ComparisonResult.UNKNOWN:
-                    if not await self.block_replication():
-                        await set_streaming_suspended(standby, True)
-                    await restore_segment(standby)
+                    await self.block_replication()
         except SqlError as error:
             logger.warning("standby_check_failed", standby=address, error=str(error))
         except SessionLostError:
@@ -267,27 +244,11 @@ def _describe_missing_wal(ahead: list[str], states: Mapping[str, ComparisonResul
             )
 
 
-async def _is_replaying_wal(parameters: Mapping[str, Any]) -> bool:
-    """libpq gives a failed connection no SQLSTATE, and a start has the same one anyway."""
-    try:
-        async with connect_with_timeout(parameters, STANDBY_TIMEOUT_SECONDS):
-            return False
-    except SessionLostError as error:
-        return "not yet accepting connections" in str(error)
-
-
 async def _read_application_name(standby: SqlSession) -> str | None:
     with contextlib.suppress(psycopg.ProgrammingError):
         parameters = conninfo_to_dict(await standby.fetch_value("SHOW primary_conninfo"))
         return str(parameters.get("application_name", "")) or None
     return None
-
-
-async def _remove_protection(instance: SqlSession) -> None:
-    """An instance keeps each kind of protection when its role changes."""
-    await set_replication_blocked(instance, False)
-    await set_streaming_suspended(instance, False)
-    await discard_segments(instance)
 
 
 async def check_primary_is_current(primary: SqlSession, host: PrimaryHost) -> None:
@@ -301,7 +262,7 @@ async def monitor_absent_standbys(
     server: PostgresServer, host: PrimaryHost, standbys: StandbyMonitor
 ) -> None:
     """End the generation if a standby returns that is ahead. Such a standby cannot stream."""
-    if standbys.streaming_count < len(host.other_hosts) and not server.is_restart_expected():
+    if standbys.streaming_count < len(host.other_hosts):
         try:
             async with server.borrow_session() as session:
                 await check_primary_is_current(session, host)

@@ -8,7 +8,6 @@ from tenantshift.postgres.sql.server import APPLICATION_NAME
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.sql.settings_check import FENCED_TIMELINE_SETTING
 from tenantshift.postgres.state.ledger_store import StoredIdentity, read_identity, read_ledger
-from tenantshift.postgres.state.standbys import LEAVE_FORK_SEGMENT
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import ServerAssignment
 from tenantshift.protocol.postgres import (
@@ -84,7 +83,6 @@ async def wait_for_lease_expiry(
     host: PrimaryHost, stored: StoredIdentity | None, notify_clients: Callable[[], None]
 ) -> None:
     """Once `host` has committed, the primary that it superseded can grant no further lease."""
-    await host.session.execute(LEAVE_FORK_SEGMENT)
     if _is_newly_promoted(host, stored):
         await host.session.commit_durably(CONFIRM_PRIMARY)
         notify_clients()

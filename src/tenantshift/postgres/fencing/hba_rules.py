@@ -1,81 +1,64 @@
-"""Adds and removes the agents' `reject` rules in the `pg_hba.conf` of one instance."""
+"""Adds and removes the agents' `reject` rules for single databases in one `pg_hba.conf`."""
 
-import asyncio
-import shlex
+import re
+from collections.abc import Collection
 
-from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.fencing.server_files import edit_file, read_file
+from tenantshift.postgres.sql.quoting import quote_identifier
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 
-POLL_INTERVAL_SECONDS = 0.01
+PATRONI_HEADER = "# It will be overwritten by Patroni!"
 
-_DATABASE_COMMENT = "tenantshift-database-"
-_LINE_END = "[[:space:]]*$"  # An editor may have saved the file with CRLF line ends.
-_FILE_QUERY = """
-SELECT path, position(convert_to(%s, 'UTF8') IN pg_read_binary_file(path)) > 0, pg_conf_load_time()
-FROM current_setting('hba_file') path
-"""
-_DATABASES_QUERY = f"""
-SELECT (regexp_matches(encode(pg_read_binary_file(current_setting('hba_file')), 'escape'),
-    '# {_DATABASE_COMMENT}((?:[0-9a-f][0-9a-f])+){_LINE_END}', 'gn'))[1]
-"""
-_ERROR_QUERY = "SELECT min(error) FROM pg_hba_file_rules"
+_COMMENT = "# tenantshift-database-"
+# An editor may have saved the file with CRLF line ends.
+_RULE = re.compile(rf"^.* all reject {_COMMENT}((?:[0-9a-f]{{2}})+)[ \t\r]*(?:\n|\Z)", re.MULTILINE)
 
 
-async def set_hba_rule(
-    session: SqlSession, rule: str, is_present: bool, local_rule: str | None = None
-) -> None:
-    """Put `rule` first, or remove it. It must end with a unique comment of letters, digits and `-`.
+def _decode_name(rule: re.Match[str]) -> str:
+    return bytes.fromhex(rule[1]).decode(errors="replace")
 
-    `local_rule` has the same comment, and is added and removed in the same edit.
-    Raise `SqlError` if the instance cannot change the file.
+
+def _format_rules(database: str) -> str:
+    if database.startswith("/") or not database.isprintable():  # "/" starts a regular expression.
+        raise SqlError(f"pg_hba.conf cannot name {database=}")
+    name, comment = quote_identifier(database), _COMMENT + database.encode().hex()
+    return f"host {name} all all reject {comment}\nlocal {name} all reject {comment}\n"
+
+
+async def read_hba_path(session: SqlSession) -> str:
+    path: str = await session.fetch_value("SHOW hba_file")
+    return path
+
+
+async def list_rejected_databases(session: SqlSession) -> set[str]:
+    """Return the databases that have a rule. An unreadable file has none: no agent can edit it."""
+    try:
+        text = await read_file(session, await read_hba_path(session))
+    except SqlError:
+        return set()
+    return set(map(_decode_name, _RULE.finditer(text)))
+
+
+async def set_rejected_databases(session: SqlSession, databases: Collection[str]) -> None:
+    """Refuse all connections to exactly `databases`, or raise `SqlError`.
+
+    An existing rule keeps its position, so that an operator's rule above it still applies.
     """
-    ((path, has_rule, load_time),) = await session.fetch_rows(_FILE_QUERY, rule)
-    if has_rule == is_present:
-        return
-    insertions = ["1i " + line.replace("\\", "\\\\") for line in (rule, local_rule) if line]
-    scripts = insertions * is_present + [f"/ all reject #{rule.rpartition('#')[2]}{_LINE_END}/d"]
-    options = " ".join(f"-e {shlex.quote(script)}" for script in scripts)
-    # The lock orders the edits of different rules. A host without `flock` does without it.
-    program = (
-        f"file=$(readlink -f {shlex.quote(path)}) && "
-        f'{{ flock 9; sed -i {options} "$file"; }} 9<. && sync "$file"'
-    )
-    await session.execute(
-        f"COPY (SELECT WHERE false) TO PROGRAM {quote_literal(program)}", "SELECT pg_reload_conf()"
-    )
-    while await session.fetch_value("SELECT pg_conf_load_time()") == load_time:
-        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    def edit_rules(text: str) -> str:
+        if added and PATRONI_HEADER in text:
+            raise SqlError(f"Patroni would remove a rule from {path}")
+        kept = _RULE.sub(lambda rule: rule[0] if _decode_name(rule) in databases else "", text)
+        return "".join(map(_format_rules, sorted(added))) + kept
+
+    rejected = await list_rejected_databases(session)
+    if rejected != {*databases}:
+        path, added = await read_hba_path(session), {*databases} - rejected
+        await edit_file(session, path, edit_rules)
+    if databases:
+        await check_hba_loaded(session)
 
 
 async def check_hba_loaded(session: SqlSession) -> None:
-    if error := await session.fetch_value(_ERROR_QUERY):
-        path = await session.fetch_value("SHOW hba_file")
-        raise SqlError(f"PostgreSQL does not load {path}: {error}")
-
-
-async def _set_database_rules(session: SqlSession, database: str, is_present: bool) -> None:
-    name, comment = quote_identifier(database), _DATABASE_COMMENT + database.encode().hex()
-    rule, local_rule = f"host {name} all all reject", f"local {name} all reject"
-    await set_hba_rule(session, f"{rule} # {comment}", is_present, f"{local_rule} # {comment}")
-
-
-async def reject_database(session: SqlSession, database: str) -> None:
-    """Refuse all connections to `database`, or raise `SqlError`."""
-    if database.startswith("/") or not database.isprintable():  # "/" starts a regular expression.
-        raise SqlError(f"pg_hba.conf cannot name {database=}")
-    await _set_database_rules(session, database, is_present=True)
-    await check_hba_loaded(session)
-
-
-async def list_rejected_databases(session: SqlSession) -> list[str]:
-    """A file that cannot be read has none, because no agent could have changed it."""
-    try:
-        rows = await session.fetch_rows(_DATABASES_QUERY)
-    except SqlError:
-        return []
-    return [bytes.fromhex(name).decode(errors="replace") for (name,) in dict.fromkeys(rows)]
-
-
-async def remove_rejection(session: SqlSession, database: str) -> None:
-    if database in await list_rejected_databases(session):
-        await _set_database_rules(session, database, is_present=False)
+    if error := await session.fetch_value("SELECT min(error) FROM pg_hba_file_rules"):
+        raise SqlError(f"PostgreSQL does not load {await read_hba_path(session)}: {error}")

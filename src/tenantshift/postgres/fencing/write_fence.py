@@ -5,12 +5,10 @@ out. The export's own sessions are already connected and never need to reconnect
 `is_frozen` distinguishes this fence from a database that its operator has closed.
 """
 
-import contextlib
 from collections.abc import Sequence
 
 from tenantshift.postgres.fencing.advisory_locks import HOLDER_DESCRIPTION_QUERY, MAY_END_HOLDERS
-from tenantshift.postgres.fencing.hba_rules import remove_rejection
-from tenantshift.postgres.fencing.login_block import LoginBlock
+from tenantshift.postgres.fencing.legacy_markers import build_login_block_removal
 from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import TERMINATION_TIMEOUT_SECONDS, PostgresServer
 from tenantshift.postgres.sql.session import BLOCKED_SQLSTATE, SqlBusyError, SqlError
@@ -107,7 +105,6 @@ class Fence:
     def __init__(self, server: PostgresServer, database: str, own_pids: Sequence[int] = ()) -> None:
         self._server = server
         self._database = database
-        self.login_block = LoginBlock(server, database)
         self._literals = {
             "database": quote_literal(database),
             "own_pids": f"ARRAY{list(own_pids)}::int[]",
@@ -179,19 +176,10 @@ class Fence:
         if await self._is_frozen() and await self.is_blocked():
             await self.set_access(is_allowed=True)
         else:
-            await self.login_block.unblock_logins()
+            await self.remove_login_block()
 
-    async def close_database(self) -> None:
-        """If the database's row stays locked, try `login_block`, and raise `SqlBusyError`."""
-        try:
-            await self.set_access(is_allowed=False)
-        except SqlBusyError:
-            # A repetition must not terminate the superuser who resolves the prepared transaction.
-            if not await self.login_block.is_effective():
-                await self.login_block.block_logins()
-                with contextlib.suppress(SqlBusyError):  # A paused backend exits once it resumes.
-                    await self.terminate_sessions()
-            raise
+    async def remove_login_block(self) -> None:
+        await self._server.execute(build_login_block_removal(self._literals["database"]))
 
     async def set_access(self, is_allowed: bool) -> None:
         """A crash may lose this change, but it also ends the generation that relies on it.
@@ -201,9 +189,9 @@ class Fence:
         async with self._server.borrow_session() as session:
             with session.preempt_blockers():
                 await session.execute(
-                    self._build_access_statements(is_allowed), self.login_block.build_removal()
+                    self._build_access_statements(is_allowed),
+                    build_login_block_removal(self._literals["database"]),
                 )
-            await remove_rejection(session, self._database)
 
     def _build_access_statements(self, is_allowed: bool) -> str:
         """Unlike ALTER DATABASE, an UPDATE also accepts the rest of an interrupted DROP."""

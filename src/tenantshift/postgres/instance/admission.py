@@ -6,12 +6,19 @@ supervisor opens a standby once it has caught up.
 
 from pathlib import Path
 
-from tenantshift.postgres.fencing.closed_databases import ALL_DATABASES, TERMINATE_CLIENTS
+from tenantshift.postgres.fencing.closed_databases import TERMINATE_CLIENTS
+from tenantshift.postgres.fencing.gated_rules import Audience
 from tenantshift.postgres.instance.wal_reader import WalReader
 from tenantshift.runtime.child_process import write_service_file
 
 ADMISSION_FILE_NAME = "admitted-databases"
 _MAINTENANCE_DATABASE = "postgres"
+# Only a rule in pg_hba.conf closes such a copy, and the supervisor has rewritten that file.
+_CHECK_HELD_COPIES = """
+SELECT 1 / (CASE WHEN to_regclass('tenantshift.held_copies') IS NULL THEN true ELSE query_to_xml($$
+    SELECT name FROM tenantshift.held_copies JOIN tenantshift.databases USING (tenant, epoch)
+    JOIN pg_database ON datname = name WHERE datallowconn$$, false, true, '')::text = '' END)::int
+"""
 
 
 class AdmissionFile:
@@ -19,14 +26,19 @@ class AdmissionFile:
         self._path = data_directory / ADMISSION_FILE_NAME
         self._wal_reader = wal_reader
         self._is_opened = False
+        self._reset_count = 0
 
     def reset_contents(self) -> None:
+        self._reset_count += 1
         self._is_opened = False
         write_service_file(self._path, f"{_MAINTENANCE_DATABASE}\n")
 
     async def admit_clients(self) -> None:
-        if not self._is_opened:
-            write_service_file(self._path, f"{ALL_DATABASES}\n")
+        reset_count = self._reset_count
+        if self._is_opened or not await self._wal_reader.reload_configuration(_CHECK_HELD_COPIES):
+            return
+        if reset_count == self._reset_count:
+            write_service_file(self._path, f"{Audience.CLIENTS.keyword}\n")
             self._is_opened = await self._wal_reader.reload_configuration()
 
     async def exclude_clients(self) -> bool:

@@ -32,7 +32,7 @@ async def remove_drop_obstacles(server: PostgresServer, database: str, was_live:
         if needs_session:
             if not is_open:
                 await server.execute(f"{subject} CONNECTION LIMIT 0 ALLOW_CONNECTIONS true")
-            await Fence(server, database).login_block.unblock_logins()
+            await Fence(server, database).remove_login_block()
             await _remove_inner_obstacles(server, database, was_live)
         if is_template:
             await server.execute(f"{subject} IS_TEMPLATE false")

@@ -24,11 +24,11 @@ _NEXT_STEPS = {
 async def _read_fault(session: SqlSession) -> PostmasterFault | None:
     # A security policy can deny access to /proc, and the lock file can be incomplete.
     with contextlib.suppress(SqlError, ValueError):
-        pid, *_, status = (await session.fetch_value(_FILE_QUERY, "postmaster.pid")).split()
+        pid, *lines = (await session.fetch_value(_FILE_QUERY, "postmaster.pid")).splitlines()
         process_status = await session.fetch_value(_FILE_QUERY, f"/proc/{int(pid)}/status")
         if b"\nstate:\tt" in process_status.lower():
             return PostmasterFault.SUSPENDED
-        if status == b"stopping":
+        if b"stopping" in lines:
             return PostmasterFault.SHUTTING_DOWN
     return None
 

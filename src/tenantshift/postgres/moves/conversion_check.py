@@ -8,7 +8,8 @@ import contextlib
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from tenantshift.postgres.fencing.closed_databases import ALL_DATABASES
+from tenantshift.postgres.fencing.gated_rules import Audience
+from tenantshift.postgres.fencing.start_gate import StartGate
 from tenantshift.postgres.moves.audit import list_built_in_data
 from tenantshift.postgres.sql.hosts import close_after_timeout, connect_to_primaries
 from tenantshift.postgres.sql.quoting import quote_literal
@@ -26,7 +27,7 @@ async def _admit_database(session: SqlSession, database: str) -> None:
         "SELECT current_setting(%s, true)", ADMISSION_FILE_SETTING
     ):
         lines = (await session.fetch_value("SELECT pg_read_file(%s)", path)).splitlines()
-        if not {ALL_DATABASES, database}.intersection(lines):
+        if not {Audience.CLIENTS.keyword, database}.intersection(lines):
             rows = ", ".join(f"({quote_literal(line)})" for line in (*lines, database))
             await session.execute(f"COPY (VALUES {rows}) TO {quote_literal(path)}")
         await session.execute("SELECT pg_reload_conf()")
@@ -34,8 +35,12 @@ async def _admit_database(session: SqlSession, database: str) -> None:
 
 class ConversionCheck:
     def __init__(
-        self, names: DatabaseNames, get_connection_parameters: Callable[[], Mapping[str, Any]]
+        self,
+        names: DatabaseNames,
+        get_connection_parameters: Callable[[], Mapping[str, Any]],
+        is_restart_expected: Callable[[], bool],
     ) -> None:
+        self._is_restart_expected = is_restart_expected
         self._names = names
         self._get_connection_parameters = get_connection_parameters
         self._is_stopped_by_hook = False
@@ -46,10 +51,26 @@ class ConversionCheck:
         with contextlib.suppress(TenantshiftError):
             await self._inspect_server()
 
-    async def monitor_return(self) -> None:
+    async def monitor_server(self) -> None:
         """A server that has answered since its hook failed may have got new data."""
         if self._is_stopped_by_hook:
             await self._inspect_server()
+        if self._is_restart_expected():
+            await self._admit_hook()
+
+    async def _admit_hook(self) -> None:
+        """Open a sealed server after each start, so that its hook can clone and configure it."""
+        async with connect_to_primaries(self._get_connection_parameters()) as primaries:
+            session = primaries[0].session
+            with close_after_timeout(session, INSPECTION_TIMEOUT_SECONDS):
+                gate = await StartGate.load(session)
+                await gate.write_keyword(Audience.REPLICATION)
+                if not await self._list_unmanaged_databases(session):
+                    await gate.write_keyword(Audience.CLIENTS)
+
+    async def _list_unmanaged_databases(self, session: SqlSession) -> list[str]:
+        managed = self._names.get_copies_by_name()
+        return [name for name in await list_user_databases(session) if name not in managed]
 
     async def list_unmanaged_data(self) -> list[str]:
         try:
@@ -71,6 +92,5 @@ class ConversionCheck:
                 return await SqlSession.connect(parameters | {"dbname": database})
 
             with close_after_timeout(session, INSPECTION_TIMEOUT_SECONDS):
-                managed = self._names.get_copies_by_name()
-                found = [name for name in await list_user_databases(session) if name not in managed]
+                found = await self._list_unmanaged_databases(session)
                 return found + await list_built_in_data(session, open_session)

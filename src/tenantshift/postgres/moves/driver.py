@@ -11,6 +11,7 @@ from tenantshift.handoff import records
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.access.transfer import ProvideAccess
+from tenantshift.postgres.fencing.database_gate import ClosureReason, DatabaseGate
 from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.lifecycle.copies import DatabaseLifecycle, build_rename_effects
 from tenantshift.postgres.lifecycle.usage import UsageTracker
@@ -24,6 +25,7 @@ from tenantshift.postgres.moves.incoming import IncomingContext, IncomingMove
 from tenantshift.postgres.moves.outgoing import OutgoingContext, OutgoingMove
 from tenantshift.postgres.moves.property_guard import build_property_check
 from tenantshift.postgres.moves.unknown_handoffs import UnknownHandoffs
+from tenantshift.postgres.sql.hosts import PrimaryHost
 from tenantshift.postgres.sql.plpgsql import install_plpgsql
 from tenantshift.postgres.sql.session import (
     BLOCKED_SQLSTATE,
@@ -83,6 +85,7 @@ class PostgresDriver:
     def __init__(
         self,
         member: str,
+        host: PrimaryHost,
         service: ServerService,
         store: LedgerStore,
         standbys: StandbyMonitor,
@@ -99,7 +102,9 @@ class PostgresDriver:
         self.ledger = store.ledger
         self.server = server = context.server
         self.names = DatabaseNames(server, self.ledger)
-        self.conversion_check = ConversionCheck(self.names, get_connection_parameters)
+        self.conversion_check = ConversionCheck(
+            self.names, get_connection_parameters, lambda: server.is_restart_expected()
+        )
         self.usage = UsageTracker(server)
         self.lifecycle = DatabaseLifecycle(
             server, service, self.ledger, self.names, self.usage, get_passwords, context.gateways
@@ -111,8 +116,9 @@ class PostgresDriver:
         self._freezes = AsynchronousFreezes(
             server, standbys, ServerClient(context.network), service.is_target_lost
         )
+        self.gate = DatabaseGate(server, self.ledger, self.names, host.other_hosts)
         self.unknown_handoffs = UnknownHandoffs(
-            server, self.ledger, self.names, self._freezes, service.problems
+            server, self.ledger, self.gate, self._freezes, service.problems
         )
         self._export_gate = WorkGate(
             lambda: MAX_CONCURRENT_DUMPS if self.usage.has_traffic() else math.inf
@@ -144,7 +150,6 @@ class PostgresDriver:
             for copy, entry in self.ledger.state.copies.items()
             if entry.role in records.IMPORT_ROLES
         }
-        self._superseded_copies: set[CopyId] = set()
         self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
         self._rename: Rename | None = None  # commits with the committer's current record
         self._handoff_rename = handoff_rename = HandoffRename(server)
@@ -233,15 +238,15 @@ class PostgresDriver:
     async def _close_superseded_copy(self, record: records.CopyFenced) -> None:
         """The copy then stays closed, even if `record` is refused."""
         copy = record.move.source_copy
-        self._superseded_copies.add(copy)
         while self.ledger.state.get_role(copy) in records.FENCEABLE_ROLES:
-            fence = self._get_fence(record.move)
             try:
                 with self._tasks.track_failures(f"fencing {copy}"):
-                    await fence.close_database()
+                    await self.gate.close(copy, ClosureReason.SUPERSEDED)
+                    if copy in self.gate.list_rejected_copies():  # `record` needs the same lock.
+                        await self._get_fence(record.move).set_access(is_allowed=False)
                     break
             except SqlBusyError:
-                if await fence.login_block.is_effective():
+                if copy in self.gate.list_rejected_copies():
                     raise
 
     async def _terminate_source_sessions(self, record: records.HandoffCommitted) -> None:
@@ -458,10 +463,10 @@ class PostgresDriver:
         if outgoing := self._outgoing.get(move.target_copy):
             await outgoing.wait_for_fence()
         is_active = self.ledger.state.get_role(move.source_copy) is CopyRole.ACTIVE
-        if is_active and move.source_copy not in self._superseded_copies:
+        if is_active and not self.gate.has_reason(move.source_copy, ClosureReason.SUPERSEDED):
             await self._freezes.exclude_handoff(move)
             self.unknown_handoffs.held.check_tenant(move.tenant)
-            await self._get_fence(move).unblock_writes()
+            await self.gate.open(move.source_copy, ClosureReason.CUTOVER)
         self._end_cutover(move)
 
     def _get_fence(self, move: MoveParameters) -> Fence:

@@ -6,7 +6,7 @@ from tenantshift.handoff.ledger_check import (
     list_held_copies,
     request_repeated_verdict,
 )
-from tenantshift.postgres.failover.election import Election
+from tenantshift.postgres.failover.election import AgentElection
 from tenantshift.postgres.failover.lost_commits import (
     clear_lost_commits,
     has_lost_commits,
@@ -27,7 +27,7 @@ class StartCheck:
         self._driver = driver
         self._arguments = driver, server, incarnation, request_verdict
 
-    async def check_ledger(self, election: Election) -> None:
+    async def check_ledger(self, election: AgentElection) -> None:
         """Fence the superseded copies, and close those whose handoff the disk may lack.
 
         An agent that has seen the latest state does not wait for the control plane.

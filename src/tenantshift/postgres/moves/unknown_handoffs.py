@@ -11,14 +11,10 @@ from tenantshift.handoff.held_copies import HeldCopies, RequestCopyVerdict
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.ledger_check import list_held_copies
 from tenantshift.handoff.problems import ProblemBoard
-from tenantshift.postgres.fencing.closed_databases import OLD_LEDGER
-from tenantshift.postgres.fencing.login_block import LoginBlock
-from tenantshift.postgres.fencing.write_fence import Fence
+from tenantshift.postgres.fencing.database_gate import ClosureReason, DatabaseGate
 from tenantshift.postgres.moves.asynchronous_handoff import AsynchronousFreezes
 from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
-from tenantshift.postgres.sql.session import SqlBusyError
-from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import CopyId, CopyRole, MoveParameters
@@ -31,13 +27,13 @@ class UnknownHandoffs:
         self,
         server: PostgresServer,
         ledger: LocalLedger,
-        names: DatabaseNames,
+        gate: DatabaseGate,
         freezes: AsynchronousFreezes,
         problems: ProblemBoard,
     ) -> None:
         self._server = server
         self._ledger = ledger
-        self._names = names
+        self._gate = gate
         self._freezes = freezes
         self._problems = problems
         self.held = HeldCopies(problems)
@@ -65,29 +61,14 @@ class UnknownHandoffs:
             await self._freezes.exclude_handoff(move)
 
     async def close_databases(self) -> None:
-        """Call this before `admit_clients`. A database that its operator has closed stays so."""
+        """Call this before `admit_clients`."""
         for copy in filter(self._is_active, self.held.list_copies()):
-            name = self._names.get_name(copy)
-            fence = Fence(self._server, name)
-            block = fence.login_block
-            async with self._server.borrow_session() as session:
-                is_quarantined = await OLD_LEDGER.has_database(session, name)
-            if is_quarantined or not (await fence.is_blocked() or await block.is_effective()):
-                try:
-                    await fence.close_database()
-                except SqlBusyError:
-                    if not await block.is_effective():
-                        raise
-            if is_quarantined:
-                await self._server.execute(OLD_LEDGER.build_removal(name))
-            if not await block.has_terminated_sessions():
-                with contextlib.suppress(SqlBusyError):  # A paused backend exits once it resumes.
-                    await fence.terminate_sessions()
-                    await block.record_termination()
+            await self._gate.close(copy, ClosureReason.UNKNOWN_HANDOFF)
+        await self._gate.remove_unused_rules()
 
     async def release_copies(self, request_verdict: RequestCopyVerdict) -> None:
         """The export's job or the move's workflow fences a copy that was handed off."""
-        await self._report_hba_rules()
+        await self._monitor_rules()
         if not (copies := self.held.list_copies()):
             return
         verdict = await self.held.fetch_verdict(self._ledger.state, request_verdict)
@@ -95,13 +76,19 @@ class UnknownHandoffs:
         if not verdict.may_lack_moves:
             inherited.difference_update(move.source_copy for move in verdict.aborted)
         unconfirmed = {*list_held_copies(self._ledger.state, verdict, copies), *inherited}
-        for copy in filter(self._is_active, copies):
+        held = [copy for copy in copies if copy in unconfirmed and self._is_active(copy)]
+        for copy in {*copies} - {*held}:
             # An export's job ends its own freeze.
-            if copy not in unconfirmed and copy.tenant not in self._ledger.state.exports:
-                await Fence(self._server, self._names.get_name(copy)).unblock_writes()
-        await self._store_copies([c for c in copies if c in unconfirmed and self._is_active(c)])
+            if self._is_active(copy) and copy.tenant not in self._ledger.state.exports:
+                await self._gate.open(copy, ClosureReason.UNKNOWN_HANDOFF)
+            else:
+                self._gate.forget_reason(copy, ClosureReason.UNKNOWN_HANDOFF)
+        await self._store_copies(held)
 
-    async def _report_hba_rules(self) -> None:
+    async def _monitor_rules(self) -> None:
+        """Restore a rule that a tool has overwritten, and remove that of a fenced copy."""
+        if self._gate.list_rejected_copies():
+            await self._gate.remove_unused_rules()
         problems = [
             Problem(
                 kind="database_locked",
@@ -111,8 +98,7 @@ class UnknownHandoffs:
                 "tenant's move if it is down",
                 subject=copy.tenant,
             )
-            for copy in self.held.list_copies()
-            if await LoginBlock(self._server, self._names.get_name(copy)).has_hba_rule()
+            for copy in self._gate.list_rejected_copies()
         ]
         self._problems.set_problems("hba rules", problems)
 

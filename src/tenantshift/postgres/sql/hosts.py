@@ -22,6 +22,7 @@ SEARCH_TIMEOUT_SECONDS = 15.0
 OTHER_HOSTS_TIMEOUT_SECONDS = 0.5
 """How long the other hosts have to answer, once one primary has."""
 OTHER_HOST_CONNECT_TIMEOUT_SECONDS = 2
+STANDBY_TIMEOUT_SECONDS = 8.0
 RETRY_INTERVAL_SECONDS = 0.25
 
 _DEFAULT_PARAMETERS = {**NETWORK_TIMEOUTS, "tcp_user_timeout": "10000", "dbname": "postgres"}
@@ -66,6 +67,14 @@ async def connect_with_timeout(
     session = await SqlSession.connect({**parameters, **timeout})
     with contextlib.closing(session), close_after_timeout(session, timeout_seconds):
         yield session
+
+
+def connect_to_standby(
+    parameters: Mapping[str, Any],
+) -> contextlib.AbstractAsyncContextManager[SqlSession]:
+    """Like `connect_with_timeout`, but raise `SessionLostError` if the host is a primary."""
+    parameters = {**parameters, "target_session_attrs": "standby"}
+    return connect_with_timeout(parameters, STANDBY_TIMEOUT_SECONDS)
 
 
 @functools.cache

@@ -21,7 +21,7 @@ FENCED_TIMELINE_SETTING = "tenantshift.fenced_timeline"
 COMPARED_TIMELINE_SETTING = "tenantshift.compared_timeline"
 """Set before an asynchronous promotion: all instances have restarted, and none has later WAL."""
 ADMISSION_FILE_SETTING = "tenantshift.admission_file"
-"""The path of a list of databases that `pg_hba.conf` includes. See `closed_databases.py`."""
+"""The path of a list of databases that `pg_hba.conf` includes. See `start_gate.py`."""
 PATRONI_DYNAMIC_PARAMETERS = frozenset(
     {
         "max_connections",
@@ -91,17 +91,7 @@ async def check_settings(server: PostgresServer, limits: ServerLimits) -> list[F
     ((slot_count, sender_count),) = await server.fetch_rows(_OTHER_REPLICATION_QUERY)
     async with server.borrow_session() as session:
         manager = await read_settings_manager(session)
-        query = "SELECT current_setting(%s, true)"
-        admission_file = await session.fetch_value(query, ADMISSION_FILE_SETTING)
-    findings = list(_compare_settings(rows, manager, limits, slot_count, sender_count))
-    if not admission_file:
-        problem = (
-            f"{ADMISSION_FILE_SETTING} is not set, so direct clients can reach a restored old "
-            "disk before an agent has checked it"
-        )
-        fix = 'follow "Direct clients of an old disk" in docs/postgresql-standbys.md'
-        findings.append(Finding("warning", problem, fix))
-    return findings
+    return list(_compare_settings(rows, manager, limits, slot_count, sender_count))
 
 
 def _compare_settings(
