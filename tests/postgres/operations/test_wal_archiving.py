@@ -1,17 +1,22 @@
 """A tenant does not end up with only a copy that its server's WAL archive lacks."""
 
+import time
+
 import pytest
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import (
     assert_nothing_leaked,
     connect_to_server,
+    connect_to_tenant,
     create_postgres_cluster,
     fetch_value,
+    list_databases,
     wait_for_problem,
 )
 
 PROBLEM = "WAL archiving fails on server db-1"
+OBSERVATION_SECONDS = 5  # A source's copy is otherwise dropped within about a second.
 
 
 @pytest.fixture(scope="module")
@@ -52,4 +57,25 @@ def test_target_whose_archiving_fails_is_not_admitted(cluster, command):
     assert cluster.list_moves(tenant=tenant) == []
     repair_archiving(cluster)
     cluster.assert_operation_reaches(operation_id, "succeeded")
+    assert_nothing_leaked(cluster)
+
+
+@pytest.mark.parametrize("fault", ["exit 1", "sleep 0.2"], ids=["failing", "hanging"])
+def test_source_keeps_its_copy_until_the_target_has_archived_the_move(cluster, fault):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    fault_file = cluster.directory / "archive-fault"
+    repair_archiving(cluster, f"while test -e {fault_file}; do {fault}; done")
+    move = ("move", tenant, "--to=db-1")
+    with cluster.suspend_operation_at("server.after_import_prepared", *move) as operation:
+        fault_file.touch()
+    wait_until(lambda: cluster.get_tenants()[tenant]["server"] == "db-1", "it has cut over")
+    with connect_to_tenant(cluster, tenant) as connection:
+        connection.execute("CREATE TABLE note ()")
+
+    time.sleep(OBSERVATION_SECONDS)
+
+    assert f"{tenant}.1.old" in list_databases(cluster, "db-0")
+    fault_file.unlink()
+    repair_archiving(cluster)
+    operation.assert_ends_in("succeeded")
     assert_nothing_leaked(cluster)

@@ -374,6 +374,7 @@ class PostgresDriver:
 
     async def confirm_redundancy(self, copy: CopyId) -> None:
         await self.standbys.confirm_redundancy()
+        await self.standbys.archive.confirm_copy(copy)
         with self._tasks.track_failures(f"confirming copy {copy}"):
             await self.names.confirm_database(copy)
         await self.confirm_primary()
