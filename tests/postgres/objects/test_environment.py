@@ -70,6 +70,12 @@ def test_other_order_of_ascii_text_is_refused_until_accepted(servers):
     pair.assert_move_succeeds("dump")
 
 
+def test_collation_that_only_a_function_body_names_is_compared(servers):
+    body = """SELECT $1 < $2 COLLATE "de-AT-x-icu" """
+    script = f"CREATE FUNCTION precedes(text, text) RETURNS bool LANGUAGE sql AS '{body}'"
+    create_pair(servers, script).assert_move_is_refused("dump", "collation:de-AT-x-icu")
+
+
 @pytest.mark.parametrize("strategy", ["dump", "stream"])
 def test_other_order_is_refused_only_for_affected_text(servers, strategy):
     """The bytes of the integer and of the bytea are those of an affected character."""

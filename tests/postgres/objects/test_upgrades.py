@@ -137,6 +137,21 @@ REJECTED_SCHEMAS = {
         "generated column",
     ),
 }
+# The owner's script, and a query whose result the move keeps.
+ADAPTED_SCHEMAS = {
+    "unlogged_partitioned_table": (
+        """CREATE UNLOGGED TABLE cache (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, key serial)
+            PARTITION BY LIST (id);
+        CREATE UNLOGGED TABLE part PARTITION OF cache DEFAULT; INSERT INTO cache DEFAULT VALUES""",
+        "SELECT id, relpersistence FROM cache JOIN pg_class c ON c.oid = cache.tableoid",
+    ),
+    "check_named_like_not_null": (
+        """CREATE TABLE "it's" (topic text, id int); CREATE TABLE child () INHERITS ("it's");
+        ALTER TABLE "it's" ADD CONSTRAINT "it's_topic_not_null" CHECK (topic IS NOT NULL) NOT VALID;
+        ALTER TABLE "it's" ALTER topic SET NOT NULL""",
+        "SELECT conname FROM pg_constraint WHERE contype = 'c' AND conrelid <> 0",
+    ),
+}
 # Each of these resembles an input above, and behaves the same on both versions.
 UNCHANGED_CASE = parse_case(f"""
 -- server setup
@@ -238,6 +253,16 @@ def test_maintenance_finds_the_names_in_function_bodies(servers, versions):
     assert sorted(pinned) == [("fold_name",), ("get_factor",), ("ll_to_earth",)]
     assert pair.get_blocked_reason(SOURCE) is None
     pair.assert_equal_on_source_version(versions)
+
+
+@pytest.mark.parametrize("name", ADAPTED_SCHEMAS)
+def test_schema_whose_dump_the_target_rejects_moves(servers, name):
+    script, query = ADAPTED_SCHEMAS[name]
+    pair = create_pair(servers, script)
+    expected_rows = pair.fetch_rows(query)
+    assert pair.get_blocked_reason() is None
+    pair.assert_move_succeeds("dump")
+    assert pair.fetch_rows(query) == expected_rows != []
 
 
 def test_one_command_accepts_a_difference_for_all_tenants(servers):

@@ -5,13 +5,16 @@ import contextlib
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 
+from tenantshift.postgres.schema.tables import read_tables
 from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
 from tests.postgres.objects.databases import (
     REFERENCE,
     SOURCE,
     TARGET,
     DatabasePair,
     open_connection,
+    override_setting,
     parse_case,
 )
 from tests.postgres.support.connections import fetch_value
@@ -55,6 +58,20 @@ def test_rows_that_fail_a_constraint_or_a_virtual_column_arrive(servers, strateg
     with pair.write_continuously():
         pair.assert_move_succeeds(strategy)
     pair.assert_equal()
+
+
+async def test_temporal_key_identifies_rows(servers):
+    pair = DatabasePair(servers, parse_case(CASE))
+    conninfo = conninfo_to_dict(servers.get_conninfo(SOURCE, pair.tenant))
+    with contextlib.closing(await SqlSession.connect(conninfo)) as session:
+        table = (await read_tables(session))["public.price"]
+    assert [column.name for column in table.key] == ['"id"', '"period"'] and table.is_streamed
+
+
+def test_stream_works_if_the_server_lists_only_other_plugins(servers):
+    pair = DatabasePair(servers, parse_case("-- setup\nCREATE TABLE item (id int)"))
+    with override_setting(servers, SOURCE, "output_plugin_libraries", "pgoutput"):
+        pair.assert_move_succeeds("stream")
 
 
 async def test_pooled_agent_session_ignores_transaction_timeout(servers):

@@ -21,8 +21,21 @@ MAX_CACHED_PROBES = 64
 UNPROBED_LIBC_RANGES = (range(0x10000, 0x1F000), range(0x1FB00, 0x40000))
 """Sorting these rare characters takes glibc a minute, so they count as changed with its version."""
 
+# Neither a body in a string nor a use of the collation `unicode` records a dependency.
+USED_COLLATIONS = r"""
+SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_collation'::regclass
+UNION SELECT oid FROM pg_collation WHERE collname IN (
+    SELECT coalesce(captures[1], lower(captures[2])) FROM pg_proc, regexp_matches(
+        CASE WHEN oid >= 16384 AND strpos(lower(prosrc COLLATE "C"), 'collate') > 0 THEN prosrc END,
+        '\mcollate\s+(?:\w+\.)?(?:"([^"]+)"|(\w+))', 'gi') captures)
+    AND collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding())) AND collprovider <> 'd'
+UNION SELECT oid FROM pg_collation c WHERE oid < 12000 AND collprovider IN ('i', 'b') AND (
+    oid IN (SELECT attcollation FROM pg_attribute UNION SELECT unnest(indcollation) FROM pg_index)
+    OR EXISTS (SELECT FROM pg_rewrite r
+        WHERE r.oid >= 16384 AND strpos(ev_action::text, concat(':collOid ', c.oid, ' ')) > 0))
+"""
 # to_jsonb reads the locale columns, whose names depend on the server's version.
-_COLLATIONS_QUERY = """
+_COLLATIONS_QUERY = f"""
 SELECT '"default"', datlocprovider, datcollate, datctype, true,
     concat_ws(' ', d ->> 'datlocale', d ->> 'daticulocale', d ->> 'daticurules'), encoding,
     CASE datlocprovider WHEN 'c' THEN pg_database_collation_actual_version(oid) END
@@ -35,7 +48,7 @@ FROM (SELECT oid FROM pg_collation
       WHERE oid >= 16384 AND collnamespace <> 'pg_catalog'::regnamespace
           AND collnamespace NOT IN (
               SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp_'))
-      UNION SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_collation'::regclass) used
+      UNION {USED_COLLATIONS}) used
 JOIN pg_collation c USING (oid), to_jsonb(c) d
 """
 # A letter after a character shows whether it differs from its neighbors only in an accent. Pairs

@@ -163,8 +163,9 @@ def build_confined_query(
     Planning uses `search_path`, which an inlined function may need. Execution uses the agent's.
     """
     names = [f"c{index}" for index in range(len(column_types))]
-    definitions = ", ".join(["unused bool", *map("{} {}".format, names, column_types)])
-    body = f"SELECT true, * FROM ({query}) q WHERE ({_RESET_SEARCH_PATH}) IS NOT NULL"
+    definitions = ", ".join(map("{} {}".format, names, column_types)) or "unused bool"
+    values = "*" if names else "true"
+    body = f"SELECT {values} FROM ({query}) q WHERE ({_RESET_SEARCH_PATH}) IS NOT NULL"
     preparation = ""
     if prepared_names is not None:
         name = f"query_{role_oid}_{xxh3_128_hexdigest(body.encode(errors='surrogateescape'))}"

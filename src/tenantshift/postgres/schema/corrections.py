@@ -64,6 +64,11 @@ UNION ALL SELECT format('ALTER SEQUENCE %s AS %s MINVALUE %s MAXVALUE %s',
     JOIN pg_depend ON (classid, objid) = (c.tableoid, c.oid)
     JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
     WHERE deptype = 'i' AND seqtypid <> atttypid AND relpersistence <> 't'
+-- An identity gets its table's persistence, and version 18 has no unlogged partitioned tables.
+UNION ALL SELECT format('ALTER SEQUENCE %s SET UNLOGGED', s.oid::regclass)
+    FROM pg_class s JOIN pg_depend ON (classid, objid, deptype) = (s.tableoid, s.oid, 'i')
+    JOIN pg_class t ON (t.tableoid, t.oid) = (refclassid, refobjid)
+    WHERE (s.relkind, s.relpersistence, t.relkind) = ('S', 'u', 'p')
 UNION ALL SELECT format('ALTER TABLE ONLY %s ALTER %I DROP NOT NULL', child, attname)
     FROM ({NULLABLE_INHERITED_COLUMNS}) columns
 -- A restored child inherits these from its parent, and pg_dump omits a reset to the default.

@@ -26,6 +26,8 @@ from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.reference_systems import build_reference_system_scripts
 from tenantshift.postgres.schema.schema_roles import SchemaRole, create_normalizer
 from tenantshift.postgres.schema.script import DumpEntry, has_storage_setting, split_entries
+from tenantshift.postgres.schema.unnamed_parameters import number_parameter, read_unnamed_parameters
+from tenantshift.postgres.schema.version_18_script import FIRST_ADAPTED_VERSION, adapt_to_version_18
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
 
@@ -45,12 +47,15 @@ class SchemaDefinition(Struct, frozen=True):
     compressed_entries: bytes
     compressed_inventory: bytes
     required_features: list[str]
+    source_version: int
 
     def get_entries(self, target_version: int) -> list[RestoreEntry]:
         """The first entry has the session's settings, and the last one ends every script."""
         entries = msgspec.msgpack.decode(
             zlib.decompress(self.compressed_entries), type=list[RestoreEntry]
         )
+        if target_version >= FIRST_ADAPTED_VERSION > self.source_version:
+            return [replace(entry, script=adapt_to_version_18(entry.script)) for entry in entries]
         if target_version >= FIRST_MAINTAIN_VERSION:
             return entries
         return [replace(entry, script=omit_maintain_privilege(entry.script)) for entry in entries]
@@ -97,6 +102,7 @@ async def build_definition(
     row_scripts = await build_reference_system_scripts(session)
     await session.execute("RESET quote_all_identifiers")
     index_orders = [] if has_storage_setting(script) else await read_index_orders(session)
+    parameter_positions = await read_unnamed_parameters(session)
     encoding = session.info.encoding
     required_features = await read_required_features(session)
 
@@ -104,6 +110,7 @@ async def build_definition(
 
     def hash_and_compress() -> SchemaDefinition:
         dumped = split_entries(correct_cycle_marks(quote_extract_fields(script)))
+        dumped = [number_parameter(entry, parameter_positions) for entry in dumped]
         ordered = delay_array_constants(dumped)
         dumped, constant_script = (ordered, b"") if ordered else replace_array_constants(dumped)
         dumped = order_indexes(dumped, index_orders)
@@ -125,6 +132,7 @@ async def build_definition(
             zlib.compress(msgspec.msgpack.encode(entries), 1),
             zlib.compress(msgspec.msgpack.encode(inventory), 1),
             required_features,
+            session.major_version,
         )
 
     return await asyncio.to_thread(hash_and_compress)

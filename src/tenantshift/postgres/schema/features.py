@@ -1,5 +1,6 @@
 """Compares what a database needs from its server with what another server has."""
 
+from tenantshift.postgres.schema.collations import USED_COLLATIONS
 from tenantshift.postgres.schema.corrections import NULLABLE_INHERITED_COLUMNS
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
@@ -20,7 +21,8 @@ _REQUIRED_FEATURES_QUERY = f"""
 SELECT format('extension %s %s', extname, extversion) FROM pg_extension
 UNION SELECT 'collation ' || collname FROM pg_collation
     WHERE collnamespace = 'pg_catalog'::regnamespace
-        AND (oid >= 16384 OR oid IN (SELECT attcollation FROM pg_attribute))
+        AND (oid >= 16384
+            OR oid IN (SELECT attcollation FROM pg_attribute UNION {USED_COLLATIONS}))
 UNION SELECT 'locale ' || lower(replace(unnest(ARRAY[datcollate, datctype]), '-', ''))
     FROM pg_database WHERE datname = current_database()
 UNION SELECT 'tablespace ' || spcname FROM pg_tablespace WHERE oid IN (

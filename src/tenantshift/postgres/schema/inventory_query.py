@@ -120,7 +120,10 @@ _RELATION_KINDS = (
     _Kind(
         f"""pg_class o JOIN relations r USING (oid, relkind, relowner)
             WHERE (oid >= {FIRST_USER_OID} OR relkind <> 'i')""",
-        f"""'relation', name, relkind, relpersistence, relrowsecurity, relforcerowsecurity,
+        f"""'relation', name, relkind,
+            -- Version 18 has no unlogged partitioned tables. They store no rows.
+            CASE WHEN relkind NOT IN ('p', 'I') THEN relpersistence END,
+            relrowsecurity, relforcerowsecurity,
             relreplident, relispartition, nullif(reloftype, 0)::regtype, relchecks,
             {_hash_definition("pg_get_expr(relpartbound, 0)")},
             {_sort_options("reloptions")},

@@ -144,17 +144,18 @@ routed AS (
 _KEYS = f"""
 equality_operators AS MATERIALIZED (
     SELECT oc.oid AS opclass, format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) AS call
-    FROM pg_opclass oc JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy)
-                                     = (opcfamily, opcintype, opcintype, 3)
+    FROM pg_opclass oc JOIN pg_am am ON am.oid = opcmethod
+    JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype)
     JOIN pg_operator o ON o.oid = amopopr JOIN pg_proc p ON p.oid = oprcode
-    WHERE prolang IN {COMPILED_LANGUAGES}),
+    WHERE prolang IN {COMPILED_LANGUAGES}
+        -- A temporal key has a GiST index, and its ranges are never empty.
+        AND CASE amname WHEN 'btree' THEN amopstrategy = 3 WHEN 'gist' THEN oprname = '=' END),
 key_columns AS MATERIALIZED (
     SELECT pg_index.*, relreplident, part.*
     FROM pg_index JOIN pg_class c ON c.oid = indrelid,
         unnest(indkey::int2[], indclass::oid[], indcollation::oid[])
         part(attnum, opclass, collation_id)
-    WHERE {_STORED_RELATIONS} AND indisunique AND NOT indisexclusion AND indisvalid
-        AND indpred IS NULL),
+    WHERE {_STORED_RELATIONS} AND indisunique AND indisvalid AND indpred IS NULL),
 unique_keys AS (
     SELECT indrelid AS oid, indexrelid, indisprimary, indimmediate AND CASE relreplident
             WHEN 'i' THEN indisreplident WHEN 'd' THEN indisprimary ELSE relreplident = 'f' END

@@ -11,6 +11,7 @@ from tenantshift.postgres.schema.index_dependencies import find_unreproducible_i
 from tenantshift.postgres.schema.stamp import KNOWN_CATALOGS
 from tenantshift.postgres.schema.stored_code import build_callers_query
 from tenantshift.postgres.schema.type_oids import TYPE_PARTS
+from tenantshift.postgres.schema.unnamed_parameters import AMBIGUOUS_PARAMETERS_QUERY
 from tenantshift.postgres.schema.unquoted_names import UNQUOTED_NAMES_QUERY
 from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
@@ -21,16 +22,33 @@ ACCEPTANCE_SETTING = "tenantshift.accepted_differences"
 """A JSON list of objects. As a setting of the database, it moves with the tenant."""
 
 _DATABASE_OID = "(SELECT oid FROM pg_database WHERE datname = current_database())"
-_SHARED_OBJECTS_QUERY = """
+# A subscription remembers a position in its publisher's WAL, and would skip a new server's changes
+# up to that number. So it must be created again, and not only pointed at the target.
+_SLOT_FIX = (
+    "its consumer loses each change that is made while no slot exists, so either (1) stop the "
+    "writes, note the result of `SELECT pg_logical_emit_message(true, 'move', '')`, wait until "
+    "`SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = %L` reaches it, drop "
+    "the slot with its subscription, move, and create both again WITH (copy_data = false) before "
+    "the writes resume; or (2) drop both, move, empty the consumer's tables, and subscribe again "
+    "with a full copy"
+)
+_SUBSCRIPTION_FIX = (
+    "keep its slot: run `ALTER SUBSCRIPTION %1$I DISABLE`; when its worker has ended, pass the "
+    "result of `SELECT pg_replication_origin_progress(%2$L, true)`, unless it is NULL or already "
+    "confirmed, to pg_replication_slot_advance(%3$L, ...) on the publisher; run "
+    "`ALTER SUBSCRIPTION %1$I SET (slot_name = NONE)` and `DROP SUBSCRIPTION %1$I`; move; and "
+    "create it again WITH (create_slot = false, copy_data = false, slot_name = %3$L)"
+)
+_SHARED_OBJECTS_QUERY = f"""
 SELECT format('subscription %I would stop receiving changes', subname),
-        'drop it, and create it again after the move'
-    FROM pg_subscription WHERE subdbid = (SELECT oid FROM pg_database WHERE datname = {0})
+        format({quote_literal(_SUBSCRIPTION_FIX)}, subname, 'pg_' || oid, subslotname)
+    FROM pg_subscription WHERE subdbid = (SELECT oid FROM pg_database WHERE datname = {{0}})
 UNION ALL SELECT format('replication slot %I would lose its position', slot_name),
-        'drop it, and create it again after the move'
-    FROM pg_replication_slots WHERE database = {0} AND NOT temporary
+        format({quote_literal(_SLOT_FIX)}, slot_name)
+    FROM pg_replication_slots WHERE database = {{0}} AND NOT temporary
 UNION ALL SELECT format('database %I has IS_TEMPLATE true, so it could not be dropped', datname),
         format('run ALTER DATABASE %I IS_TEMPLATE false', datname)
-    FROM pg_database WHERE datname = {0} AND datistemplate
+    FROM pg_database WHERE datname = {{0}} AND datistemplate
 """
 
 # Without pg_collation: the target may have an imported locale built in, which the inventory checks.
@@ -112,6 +130,7 @@ UNION ALL SELECT format('catalog %s has objects that this release cannot verify'
         THEN pg_relation_size(oid) > 0 END
 UNION ALL {UNPRINTABLE_FIELDS_QUERY}
 UNION ALL {UNQUOTED_NAMES_QUERY}
+UNION ALL {AMBIGUOUS_PARAMETERS_QUERY}
 """
 
 _POSITION_CALLERS_QUERY = build_callers_query(

@@ -25,6 +25,11 @@ _STREAMED_COMMIT = b"committing streamed transaction TXN "
 # PostgreSQL would spill a transaction beyond `logical_decoding_work_mem` to one file for each
 # subtransaction. With `stream-changes` it sends the transaction instead, but without its rows.
 _OPTIONS = """("skip-empty-xacts" 'on', "stream-changes" 'on')"""
+# Since 15.19, 16.15, 17.11 and 18.6, even a superuser's session can use only the listed plugins.
+_ALLOW_PLUGIN = """
+SELECT set_config('output_plugin_libraries', 'test_decoding', false)
+WHERE current_setting('output_plugin_libraries', true) IS NOT NULL
+"""
 _RAISE_MEMORY_LIMIT = """
 SELECT set_config(name, '64MB', false) FROM pg_settings
 WHERE name = 'logical_decoding_work_mem' AND setting::int < 65536
@@ -113,7 +118,8 @@ class ChangeStream:
         Creating a slot waits for the open write transactions of all databases, for at most
         `timeout_seconds` each.
         """
-        await self._walsender.execute(f"SET lock_timeout = {int(timeout_seconds * 1000)}")
+        timeout = f"SET lock_timeout = {int(timeout_seconds * 1000)}"
+        await self._walsender.execute(timeout, _ALLOW_PLUGIN)
         try:
             if not await self._create_slot():
                 self.obstacle = "tables are altered or truncated whenever a slot is being created"

@@ -15,6 +15,7 @@ from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.lifecycle.copies import build_rename_statements
 from tenantshift.postgres.lifecycle.usage import UsageTracker
+from tenantshift.postgres.schema.catalog_statistics import analyze_grown_catalogs
 from tenantshift.postgres.schema.definition import RestoreEntry, SchemaDefinition
 from tenantshift.postgres.schema.features import read_features
 from tenantshift.postgres.schema.patch import MAX_PATCHED_FRACTION, PatchBase
@@ -352,6 +353,8 @@ class TemplateCache:
         reserved_oids: Sequence[int] = (),
     ) -> set[int]:
         await self._create_schema(database, properties, schema, reserved_oids)
+        async with self._open_paced_session(database, properties.client_encoding) as session:
+            await analyze_grown_catalogs(session)
         return await self._verify_database(database, properties, schema, roles)
 
     async def _create_schema(

@@ -50,4 +50,9 @@ def remove_roles(
     pieces = split_script(b"".join(entry.script for entry in schema.get_entries(target_version)))
     script = b"".join(_remove_roles_from_statement(role_names, piece) for piece in pieces)
     entries = msgspec.msgpack.encode([RestoreEntry(b"", script, b"")])
-    return replace(schema, compressed_entries=zlib.compress(entries, 1), compressed_inventory=b"")
+    return replace(
+        schema,
+        compressed_entries=zlib.compress(entries, 1),
+        compressed_inventory=b"",
+        source_version=target_version,
+    )
