@@ -52,7 +52,7 @@ class Boundary(Struct, frozen=True):
 class LoginRights(NamedTuple):
     inherited: set[str]  # the roles whose privileges apply when the login connects
     usable: set[str]  # also those that need SET ROLE
-    attributes: set[str]  # of the roles in `usable`
+    attributes: set[str]  # its own, and BYPASSRLS if one of `usable` has it
     is_unrestricted: bool
 
     @property
@@ -138,10 +138,11 @@ class RoleGraph:
             if administered <= roots:
                 break
             roots |= administered
+        bypass = {_ROW_SECURITY_BYPASS} & {item for node in nodes for item in node.attributes}
         return LoginRights(
             self._collect_groups(roots, "INHERIT"),
             usable,
-            {attribute for node in nodes for attribute in node.attributes},
+            {*self.nodes[login].attributes, *bypass},
             any(node.is_unrestricted for node in nodes),
         )
 

@@ -5,10 +5,12 @@ The check compares the catalogs as they are. See journal/design/connect-boundary
 
 import asyncio
 from collections.abc import Callable, Mapping
+from functools import partial
 
 from tenantshift.handoff.ledger import LocalLedger
+from tenantshift.handoff.records import IMPORT_ROLES
 from tenantshift.postgres.access.boundary import read_role_graph
-from tenantshift.postgres.access.residents import ResidentDatabases
+from tenantshift.postgres.access.residents import GranteeInspection, ResidentCheck
 from tenantshift.postgres.access.role_changes import RoleChanges
 from tenantshift.postgres.schema.roles import DatabaseRoles, refuse_conflict
 from tenantshift.postgres.sql.server import PostgresServer
@@ -19,6 +21,9 @@ from tenantshift.protocol.errors import MoveWaitingError, RefusedError
 from tenantshift.protocol.password_hashes import is_hash_of_password
 from tenantshift.protocol.postgres import OWNER_ROLE, DatabaseRole
 from tenantshift.protocol.types import CopyId, CopyRole
+
+INSPECTION_TIMEOUT_SECONDS = 2.0
+"""The source repeats its request after this, and the finished inspections are kept."""
 
 
 class AccessCheck:
@@ -31,7 +36,11 @@ class AccessCheck:
         names: DatabaseNames,
         get_passwords: Callable[[], Mapping[str, str]],
     ) -> None:
-        self._residents = ResidentDatabases(server, ledger, names)
+        self._inspections: dict[CopyId, GranteeInspection] = {}
+        self._create_resident_check = partial(
+            ResidentCheck, server, ledger, names, self._inspections
+        )
+        self._first_attempt_times: dict[CopyId, float] = {}  # of the unfinished resident checks
         self._server = server
         self._ledger = ledger
         self._get_passwords = get_passwords
@@ -77,17 +86,19 @@ class AccessCheck:
         required, state = changes.required, self._ledger.state
         if required.boundary:
             self._imports.pop(copy, None)
-        self._imports = {
-            other: roles
-            for other, roles in self._imports.items()
-            if state.get_role(other) in (CopyRole.IMPORTING, CopyRole.PREPARED)
-        }
+        for items in (self._imports, self._first_attempt_times):
+            for other in [other for other in items if state.get_role(other) not in IMPORT_ROLES]:
+                del items[other]
         if not changes.is_empty:
             others = {other: roles for other, roles in self._imports.items() if other != copy}
             graph = await read_role_graph(self._server)
             predicted = changes.apply_to_graph(graph)
             refuse_conflict(self._find_gain(predicted, required))
-            await self._check_residents(graph, predicted, changes)
+            now = asyncio.get_running_loop().time()
+            start_time = self._first_attempt_times.setdefault(copy, now)
+            residents = self._create_resident_check(start_time, now + INSPECTION_TIMEOUT_SECONDS)
+            await _check_residents(residents, graph, predicted, changes)
+            del self._first_attempt_times[copy]
             if changes.list_affected_logins(predicted):
                 self._wait_for_imports(copy, others, graph, predicted)
         if required.boundary:
@@ -111,25 +122,9 @@ class AccessCheck:
                     f"its logins could gain access to tenant {other.tenant}, which is arriving too"
                 )
 
-    async def _check_residents(
-        self,
-        graph: RoleGraph,
-        predicted: RoleGraph,
-        changes: RoleChanges,
-        dry_run_time: float | None = None,
-    ) -> None:
-        boundary = changes.required.boundary
-        await self._residents.refuse_gains(
-            changes.remove_logins(graph),
-            predicted,
-            changes.list_affected_logins(predicted),
-            boundary.accepted_roles - {PUBLIC} if boundary else (),
-            dry_run_time,
-        )
-
     async def check_arrivals(self, plans: list[RoleChanges]) -> list[RefusedError | None]:
         """Return the refusal of each move of one source, in whichever order they will run."""
-        start_time = asyncio.get_running_loop().time()
+        residents = self._create_resident_check(asyncio.get_running_loop().time(), None)
         graph = final_graph = await read_role_graph(self._server)
         for changes in plans:
             final_graph = changes.apply_to_graph(final_graph)
@@ -141,10 +136,23 @@ class AccessCheck:
                 refuse_conflict(self._find_gain(final_graph, changes.required, departed_names))
                 if not changes.is_empty:
                     predicted = changes.apply_to_graph(graph)
-                    await self._check_residents(graph, predicted, changes, start_time)
+                    await _check_residents(residents, graph, predicted, changes)
                 errors.append(None)
             except SqlError:
                 raise
             except RefusedError as error:
                 errors.append(error)
         return errors
+
+
+async def _check_residents(
+    residents: ResidentCheck, graph: RoleGraph, predicted: RoleGraph, changes: RoleChanges
+) -> None:
+    """Only a resident itself can accept access through PUBLIC."""
+    boundary = changes.required.boundary
+    await residents.refuse_gains(
+        changes.remove_logins(graph),
+        predicted,
+        changes.list_affected_logins(predicted),
+        boundary.accepted_roles - {PUBLIC} if boundary else (),
+    )

@@ -17,27 +17,37 @@ _IS_UNRESTRICTED = (
     "(rolsuper OR rolcreaterole AND current_setting('server_version_num')::int < 160000)"
 )
 # to_jsonb reads the membership options that PostgreSQL 16 added. OFFSET forces index probes.
+# Memberships are found from their groups, because a provisioning role has one for each tenant.
 _GRAPH_QUERY = f"""
 WITH RECURSIVE selected(oid) AS (
-    SELECT oid FROM pg_authid WHERE %s OR rolname = ANY(%s::name[]) OR {_IS_UNRESTRICTED}
+    SELECT oid FROM pg_authid
+    WHERE %s OR rolname = ANY(%s::name[]) OR rolbypassrls OR {_IS_UNRESTRICTED}
     UNION SELECT member FROM selected, LATERAL (
-        SELECT member FROM pg_auth_members WHERE roleid = selected.oid OFFSET 0) members)
+        SELECT member FROM pg_auth_members WHERE roleid = selected.oid OFFSET 0) members),
+options AS (
+    SELECT member, roleid, array_remove(ARRAY[
+        CASE WHEN bool_or(admin_option) THEN 'ADMIN' END,
+        CASE WHEN bool_or(coalesce((fields -> 'inherit_option')::bool, (
+            SELECT rolinherit FROM pg_authid WHERE oid = member))) THEN 'INHERIT' END,
+        CASE WHEN bool_or(coalesce((fields -> 'set_option')::bool, true)) THEN 'SET' END],
+        NULL) AS names
+    FROM selected, LATERAL (
+        SELECT member, roleid, admin_option, to_jsonb(m) AS fields FROM pg_auth_members m
+        WHERE roleid = selected.oid OFFSET 0) grants
+    GROUP BY member, roleid),
+memberships AS (
+    SELECT member AS oid, json_object_agg(pg_get_userbyid(roleid), names)::text AS groups
+    FROM options GROUP BY member)
 SELECT rolname, rolcanlogin AND NOT starts_with(rolname, '{INTERNAL_ROLE_PREFIX}'),
-    (SELECT coalesce(json_object_agg(pg_get_userbyid(roleid), options), '{{}}') FROM (
-        SELECT roleid, array_remove(ARRAY[
-            CASE WHEN bool_or(admin_option) THEN 'ADMIN' END,
-            CASE WHEN bool_or(coalesce((to_jsonb(m) -> 'inherit_option')::bool, rolinherit))
-                THEN 'INHERIT' END,
-            CASE WHEN bool_or(coalesce((to_jsonb(m) -> 'set_option')::bool, true))
-                THEN 'SET' END], NULL) AS options
-        FROM pg_auth_members m WHERE member = r.oid GROUP BY roleid) memberships)::text,
+    coalesce(groups, '{{}}'),
     CASE WHEN coalesce(rolvaliduntil > now(), true) AND NOT rolsuper THEN rolpassword END,
     date_part('epoch', coalesce(rolvaliduntil, 'infinity')),
     array_remove(ARRAY[
         CASE WHEN rolbypassrls THEN 'BYPASSRLS' END, CASE WHEN rolcreaterole THEN 'CREATEROLE' END,
         CASE WHEN rolreplication THEN 'REPLICATION' END], NULL),
     {_IS_UNRESTRICTED}
-FROM selected, LATERAL (SELECT * FROM pg_authid WHERE oid = selected.oid OFFSET 0) r
+FROM selected LEFT JOIN memberships USING (oid),
+    LATERAL (SELECT * FROM pg_authid WHERE oid = selected.oid OFFSET 0) r
 """
 _GRANTEE_NAME = f"CASE grantee WHEN 0 THEN '{PUBLIC}' ELSE pg_get_userbyid(grantee) END"
 _CONNECT_GRANTS = """aclexplode(nullif(coalesce(datacl, acldefault('d', datdba)), '{}'))
@@ -47,7 +57,7 @@ SELECT datname, pg_get_userbyid({OWNER_EXPRESSION}),
     ARRAY(SELECT {_GRANTEE_NAME} FROM {_CONNECT_GRANTS}),
     ARRAY(SELECT {_GRANTEE_NAME} FROM {_CONNECT_GRANTS} AND is_grantable),
     ARRAY(SELECT role_name FROM tenantshift.logins WHERE database_oid = d.oid AND NOT is_carried)
-FROM pg_database d WHERE datname = ANY(%s::name[])
+FROM pg_database d WHERE datname = ANY(%s::name[]) ORDER BY 1
 """
 _RECORDED_GRANTEES_QUERY = """
 SELECT pg_get_userbyid(refobjid) FROM pg_shdepend
@@ -84,11 +94,11 @@ _MEMBERSHIPS_DECODER = msgspec.json.Decoder(dict[str, list[str]])
 
 async def read_role_graph(server: PostgresServer, boundary: Boundary | None = None) -> RoleGraph:
     """Return the roles that can matter for `boundary`, or else all roles."""
-    names: set[str] = {PUBLIC}
+    names = {PUBLIC}
     if boundary:
         names = {*OBSERVER_ROLES, *boundary.grantees, *boundary.tested_roles, *boundary.grantors}
-        names = names - {PUBLIC} | boundary.connectors
-        if PUBLIC not in boundary.data_roles:
+        names |= boundary.connectors
+        if PUBLIC not in boundary.data_roles & boundary.connectors:
             names.discard(PUBLIC)
     rows = await server.fetch_rows(_GRAPH_QUERY, PUBLIC in names, list(names))
     return RoleGraph(

@@ -1,8 +1,10 @@
 """Refuses a move whose roles would gain access to the databases that the target already has."""
 
 import asyncio
+import math
 from collections.abc import Collection
-from math import inf
+from dataclasses import dataclass
+from typing import NamedTuple
 
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.handoff.ledger import LocalLedger
@@ -11,13 +13,18 @@ from tenantshift.postgres.schema.roles import refuse_conflict
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError
 from tenantshift.postgres.state.names import DatabaseNames, parse_database_name
-from tenantshift.protocol.access import PUBLIC, Boundary, LoginRights, RoleGraph, describe_gain
+from tenantshift.protocol.access import (
+    DATA_ROLES,
+    PUBLIC,
+    Boundary,
+    LoginRights,
+    RoleGraph,
+    describe_gain,
+)
 from tenantshift.protocol.errors import MoveWaitingError
-from tenantshift.protocol.types import CopyRole
+from tenantshift.protocol.types import CopyId
 
 MAX_CONCURRENT_INSPECTIONS = 4
-INSPECTION_TIMEOUT_SECONDS = 2.0
-"""The source repeats its request after this, and the finished inspections are kept."""
 UNCACHED_DATABASE_COUNT = 32
 CACHE_SECONDS_PER_DATABASE = 0.25
 """Each inspection needs a session. This age limits a large server to four of them a second."""
@@ -33,105 +40,97 @@ JOIN pg_database d ON d.oid = dbid WHERE datname = ANY(%s::name[]) LIMIT 1
 _IS_OPEN_QUERY = "SELECT FROM pg_database WHERE datname = %s AND datallowconn"
 
 
-class ResidentDatabases:
-    def __init__(self, server: PostgresServer, ledger: LocalLedger, names: DatabaseNames) -> None:
-        self._server = server
-        self._ledger = ledger
-        self._names = names
-        self._inspections: dict[str, tuple[float, frozenset[str]]] = {}  # with their start times
+class GranteeInspection(NamedTuple):
+    start_time: float
+    grantees: frozenset[str]  # as from `inspect_grantees`
+
+
+@dataclass
+class ResidentCheck:
+    """One attempt of an import, or all moves of one dry run."""
+
+    server: PostgresServer
+    ledger: LocalLedger
+    names: DatabaseNames
+    inspections: dict[CopyId, GranteeInspection]  # shared by all checks of the server
+    start_time: float  # of the first attempt, so that each further one makes progress
+    deadline: float | None  # None for a dry run, which also skips the frozen databases
+    _boundaries: dict[str, Boundary] | None = None
 
     async def refuse_gains(
-        self,
-        before: RoleGraph,
-        after: RoleGraph,
-        logins: list[str],
-        shared_groups: Collection[str],
-        dry_run_time: float | None,
+        self, before: RoleGraph, after: RoleGraph, logins: list[str], shared_groups: Collection[str]
     ) -> None:
         """Compare the access of `logins` in both graphs, except that through `shared_groups`.
 
         A login that gets another password must be unable to log in according to `before`.
-        The checks of one dry run pass its start time, and share their inspections.
         """
-        boundaries: dict[str, Boundary] | None = None
         for login in logins:
             node, rights = before.nodes.get(login), after.compute_rights(login)
             earlier = before.compute_rights(login) if node and node.can_log_in else None
             if rights == earlier or rights.is_unrestricted:
                 continue
-            if boundaries is None:
-                names = [
-                    n for n in await self._names.list_databases() if not parse_database_name(n)
-                ]
-                boundaries = await read_connect_grants(self._server, names)
+            boundaries = await self._read_boundaries()
             gains = _collect_gains(login, earlier, rights, boundaries)
             for role in sorted(gains.keys() - shared_groups):
-                if database := await self._find_grant(role, gains[role], boundaries, dry_run_time):
+                if database := await self._find_grant(role, gains[role]):
                     is_restrictable = not rights.usable & boundaries[database].grantors
                     subject = f'database "{database}"'
                     refuse_conflict(describe_gain(login, role, subject, is_restrictable))
 
-    async def _find_grant(
-        self,
-        role: str,
-        databases: list[str],
-        boundaries: dict[str, Boundary],
-        dry_run_time: float | None,
-    ) -> str | None:
+    async def _read_boundaries(self) -> dict[str, Boundary]:
+        if self._boundaries is None:
+            names = [n for n in await self.names.list_databases() if not parse_database_name(n)]
+            self._boundaries = await read_connect_grants(self.server, names)
+        return self._boundaries
+
+    async def _find_grant(self, role: str, databases: list[str]) -> str | None:
         """Return one of `databases` whose data `role` can use."""
+        boundaries = await self._read_boundaries()
         for database in databases:
-            if role in boundaries[database].data_roles:
+            if role in DATA_ROLES or role in boundaries[database].grantees:
                 return database
-        if role != PUBLIC and not role.startswith("pg_"):
-            uses = await self._server.fetch_column(_FIRST_USE_QUERY, role, databases)
-            return next(iter(uses), None)
-        return await self._find_unrecorded_grant(role, databases, dry_run_time)
+        if role == PUBLIC or role.startswith("pg_"):
+            return await self._find_unrecorded_grant(role, databases)
+        return next(iter(await self.server.fetch_column(_FIRST_USE_QUERY, role, databases)), None)
 
-    async def _find_unrecorded_grant(
-        self, role: str, databases: list[str], dry_run_time: float | None
-    ) -> str | None:
+    async def _find_unrecorded_grant(self, role: str, databases: list[str]) -> str | None:
         """Inspect those of `databases` that are tenants. A refusal needs a current result."""
-        get_time, state = asyncio.get_running_loop().time, self._ledger.state
-        tenants = {
-            name: copy.tenant
-            for name, copy in self._names.get_copies_by_name().items()
-            if state.get_role(copy) is CopyRole.ACTIVE
-        }
-        self._inspections = {k: item for k, item in self._inspections.items() if k in tenants}
-        databases, start_time = [n for n in databases if n in tenants], dry_run_time or get_time()
-        max_age = CACHE_SECONDS_PER_DATABASE * max(0, len(databases) - UNCACHED_DATABASE_COUNT)
-        deadline = start_time + INSPECTION_TIMEOUT_SECONDS if max_age and not dry_run_time else inf
-        found: list[str] = []
+        state, all_copies = self.ledger.state, self.names.get_copies_by_name()
+        for copy in self.inspections.keys() - state.copies.keys():
+            del self.inspections[copy]
+        copies = {name: all_copies[name] for name in databases if name in all_copies}
+        max_age = CACHE_SECONDS_PER_DATABASE * max(0, len(copies) - UNCACHED_DATABASE_COUNT)
+        found, outdated = [], []
+        for database, copy in copies.items():
+            start_time, grantees = self.inspections.get(copy, (-math.inf, frozenset()))
+            if start_time < self.start_time - (0 if role in grantees else max_age):
+                outdated.append(database)
+            elif role in grantees:
+                found.append(database)
 
-        def is_outdated(database: str) -> bool:
-            inspection_time, grantees = self._inspections.get(database, (-inf, frozenset()))
-            return inspection_time < start_time - (0 if role in grantees else max_age)
+        async def check_database(database: str) -> None:
+            if not found and role in await self._inspect_database(database, copies[database]):
+                found.append(database)
 
-        async def inspect_database(database: str) -> None:
-            if found:
-                return
-            if (inspection_time := get_time()) > deadline:
-                raise MoveWaitingError("the target is reading the grants of its databases")
-            try:
-                grantees = await inspect_grantees(self._server, database)
-            except SessionLostError as error:
-                is_frozen = tenants[database] in self._ledger.state.exports
-                if not dry_run_time and (
-                    is_frozen or await self._server.fetch_rows(_IS_OPEN_QUERY, database)
-                ):
-                    raise MoveWaitingError(
-                        f'the target cannot read the grants of database "{database}": {error}'
-                    ) from None
-                self._inspections.pop(database, None)
-                return
-            self._inspections[database] = inspection_time, grantees
-            found.extend([database] * (role in grantees))
-
-        outdated = [database for database in databases if is_outdated(database)]
-        current = set(databases).difference(outdated)
-        found += sorted(database for database in current if role in self._inspections[database][1])
-        await map_concurrently(inspect_database, outdated, MAX_CONCURRENT_INSPECTIONS)
+        await map_concurrently(check_database, outdated, MAX_CONCURRENT_INSPECTIONS)
         return min(found, default=None)
+
+    async def _inspect_database(self, database: str, copy: CopyId) -> frozenset[str]:
+        """Nobody can use a database that is closed, but a frozen one may open again."""
+        start_time = asyncio.get_running_loop().time()
+        if self.deadline is not None and start_time > self.deadline:
+            raise MoveWaitingError("the target is reading the grants of its databases")
+        try:
+            grantees = await inspect_grantees(self.server, database)
+        except SessionLostError as error:
+            is_frozen = self.deadline is not None and copy.tenant in self.ledger.state.exports
+            if is_frozen or await self.server.fetch_rows(_IS_OPEN_QUERY, database):
+                raise MoveWaitingError(
+                    f'the target cannot read the grants of database "{database}": {error}'
+                ) from None
+            return frozenset()
+        self.inspections[copy] = GranteeInspection(start_time, grantees)
+        return grantees
 
 
 def _collect_gains(
@@ -139,7 +138,7 @@ def _collect_gains(
 ) -> dict[str, list[str]]:
     """Return, for each role, the databases in which `login` could use it for the first time."""
     gains: dict[str, list[str]] = {}
-    for database, boundary in sorted(boundaries.items()):
+    for database, boundary in boundaries.items():
         if login in boundary.accepted_roles or not rights.can_connect(boundary):
             continue
         known = earlier.usable if earlier and earlier.can_connect(boundary) else set()

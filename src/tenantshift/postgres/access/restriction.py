@@ -27,9 +27,9 @@ async def restrict_connections(
     revoked = boundary.connectors - logins.keys() - OBSERVER_ROLES - {properties.owner}
     observers = OBSERVER_ROLES if PUBLIC in revoked else frozenset()
     grantees = {*added_names, *observers}
-    for name, role in logins.items():
+    for name in logins.keys() & graph.nodes.keys():
         rights = graph.compute_rights(name)
-        is_client = role.kind in (RoleKind.TENANT, RoleKind.PUBLIC, RoleKind.SERVER)
+        is_client = logins[name].kind in (RoleKind.TENANT, RoleKind.PUBLIC, RoleKind.SERVER)
         if is_client and rights.inherited & revoked and not rights.inherited & observers:
             grantees.add(name)
     statements = [SET_LOCK_TIMEOUT]
