@@ -146,6 +146,8 @@ class DifferentialFleet:
 
     def _adopt_tenant(self, scenario, tenant):
         self._cluster.run_json("tenant", "adopt", "--server", SOURCE, scenario.tenant)
+        # Other scenarios' logins could use its grants to PUBLIC, which would refuse its move.
+        self._send_request("POST", f"/v1/tenants/{scenario.tenant}/roles", {"exclude": ["public"]})
 
         def is_routed():
             url = self._send_request("GET", f"/v1/tenants/{scenario.tenant}")["connection_url"]

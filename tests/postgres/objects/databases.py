@@ -104,11 +104,20 @@ class DatabasePair:
         self.role_prefix = self.tenant.replace("-", "_")
         self._reference = self._create_database(REFERENCE, f"{self.tenant}_reference")
         self._create_database(SOURCE, self.tenant)
+        self._accept_public_access()
         self._run_scripts(servers.get_conninfo(TARGET), case["target setup"])
         self._pooled = servers.wait_for_pooled_conninfo(self.tenant)
         self.write_to_both(case["during move"])
         for name in case["accepted differences"].splitlines():
             self.accept_difference(name)
+
+    def _accept_public_access(self):
+        """Other tests' logins could use a case's grants to PUBLIC, which would refuse its move."""
+        statement = (
+            "INSERT INTO tenantshift.logins SELECT oid, 'public', false FROM pg_database "
+            f"WHERE datname = {quote_literal(self.tenant)}"
+        )
+        execute_statements(self._servers, [SOURCE], statement)
 
     def accept_difference(self, name):
         """The reference gets the same setting, so that the databases stay comparable."""
