@@ -17,6 +17,8 @@ from tenantshift.gateway.data.messages import (
     DATA_ROW,
     ERROR_RESPONSE,
     HEADER_BYTES,
+    NO_DATA,
+    PARAMETER_DESCRIPTION,
     PARAMETER_STATUS,
     PARSE_COMPLETE,
     QUERY,
@@ -43,7 +45,11 @@ ABANDONED_STATEMENT_SECONDS = 60.0
 BARRIER = build_message(CLOSE, b"Ptenantshift barrier\0") + build_message(SYNC)
 """Messages that change nothing, and whose replies show that all earlier ones have arrived."""
 
-_INSPECTED_KINDS = frozenset((READY_FOR_QUERY, COMMAND_COMPLETE, ROW_DESCRIPTION, PARAMETER_STATUS))
+_INSPECTED_KINDS = frozenset(
+    (READY_FOR_QUERY, COMMAND_COMPLETE, ROW_DESCRIPTION, PARAMETER_DESCRIPTION, PARAMETER_STATUS)
+)
+_RESULT_DESCRIPTION_KINDS = frozenset((ROW_DESCRIPTION, NO_DATA))
+_COMPLETION_KINDS = frozenset((PARSE_COMPLETE, CLOSE_COMPLETE))
 _DEALLOCATION_TAGS = (b"DEALLOCATE ALL\0", b"DISCARD ALL\0")
 _PREPARATION_TAG = b"PREPARE TRANSACTION\0"
 _INSPECTED_TAG_LENGTHS = frozenset(len(tag) + 4 for tag in (*_DEALLOCATION_TAGS, _PREPARATION_TAG))
@@ -228,9 +234,8 @@ class Backend(Connection):
                 if kind == COMMAND_COMPLETE:
                     if length in _INSPECTED_TAG_LENGTHS:
                         self._inspect_tag(session, data[offset + HEADER_BYTES : end])
-                elif kind == ROW_DESCRIPTION:
-                    if session.relation_oids:
-                        session.relation_oids.inspect_description(data[offset + 7 : end])
+                elif kind == ROW_DESCRIPTION and session.statements is None:
+                    pass
                 elif self._inspect_reply(session, kind, data, offset, end):
                     parts.append(data[start:offset])
                     start = end
@@ -252,6 +257,7 @@ class Backend(Connection):
         self, session: "Session", kind: int, data: bytes, offset: int, end: int
     ) -> bool:
         """Update the state. Return whether the reply answers one of the gateway's own messages."""
+        statements = session.statements
         if kind == READY_FOR_QUERY:
             if end != offset + HEADER_BYTES + 1:
                 raise ProtocolError("the server sent a malformed ReadyForQuery")
@@ -262,14 +268,24 @@ class Backend(Connection):
                 self.finished_batch_count, self.awaited_barrier_kind = self.sent_batch_count, 0
             if self.finished_batch_count == self.sent_batch_count:
                 self.is_count_uncertain = False
-            if session.statements and session.statements.requests:
-                session.statements.discard_requests(self.finished_batch_count)
+            if statements and (
+                statements.requests or statements.descriptions or statements.described
+            ):
+                statements.discard_requests(self.finished_batch_count)
             return is_barrier
         if kind == self.awaited_barrier_kind:
             self.awaited_barrier_kind = READY_FOR_QUERY
             return True
-        if kind in (PARSE_COMPLETE, CLOSE_COMPLETE):
-            return bool(session.statements and session.statements.complete_request())
+        if statements and session.relation_oids:
+            if kind in _RESULT_DESCRIPTION_KINDS:
+                fields = data[offset + HEADER_BYTES + 2 : end]
+                if statements.described and statements.check_result_types(fields):
+                    return True
+                session.relation_oids.inspect_description(fields)
+            elif kind in _COMPLETION_KINDS:
+                return statements.complete_request()
+            elif kind == PARAMETER_DESCRIPTION:
+                return statements.record_parameter_types(data[offset + HEADER_BYTES : end])
         if kind == PARAMETER_STATUS:
             name, value = parse_parameter_status(data[offset + HEADER_BYTES : end])
             self.parameters[name] = value

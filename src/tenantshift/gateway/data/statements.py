@@ -1,7 +1,8 @@
 """Follows a client's prepared statements, so that they can be prepared again on another backend.
 
 A backend serves one client between two resets, so a statement keeps its name. It is prepared on a
-new backend just before the first message that names it.
+new backend just before the first message that names it. The schema may have changed meanwhile, so
+it gets the parameter types that the client was told, and its result types are compared.
 """
 
 import re
@@ -14,6 +15,7 @@ from tenantshift.gateway.data.messages import (
     CLOSE,
     DESCRIBE,
     HEADER_BYTES,
+    MAX_NAME_BYTES,
     PARSE,
     QUERY,
     build_message,
@@ -24,10 +26,11 @@ MAX_STATEMENT_BYTES = 1 << 20
 MAX_TOTAL_BYTES = 4 << 20
 """A client keeps its backend once a named statement exceeds this limit or the previous one."""
 MAX_UNANSWERED_COUNT = 100_000
-"""Maximum number of Parse and Close messages whose replies are outstanding."""
+"""Maximum number of Parse, Describe and Close messages whose replies are outstanding."""
 
 _ENTRY_OVERHEAD_BYTES = 200
 _STATEMENT_TYPE = ord("S")
+_find_type_oids = re.compile(rb"[^\0]*\0.{6}(.{4}).{8}", re.DOTALL).findall
 _match_deallocation = re.compile(
     rb'\s*(?:/\*[^*]*\*/\s*)?DEALLOCATE\s+(?:PREPARE\s+)?(?:"([^"\0]+)"|(\w+))', re.IGNORECASE
 ).match
@@ -42,6 +45,19 @@ class _Request(NamedTuple):
     is_injected: bool
 
 
+class _Description(NamedTuple):
+    """A Describe message for a statement, whose replies are outstanding."""
+
+    batch_index: int
+    name: bytes
+    is_injected: bool
+
+
+def _read_name(data: bytes, start: int, end: int) -> bytes:
+    """Return the statement name at `start`, truncated as by PostgreSQL."""
+    return read_string(data, start, end)[:MAX_NAME_BYTES]
+
+
 def _get_cost(definition: bytes) -> int:
     return len(definition) + _ENTRY_OVERHEAD_BYTES if definition else 0
 
@@ -49,9 +65,13 @@ def _get_cost(definition: bytes) -> int:
 class StatementRegistry:
     def __init__(self) -> None:
         self.requests: deque[_Request] = deque()
+        self.descriptions: deque[_Description] = deque()
+        self.described: _Description | None = None
+        """The Describe whose RowDescription or NoData is the next reply."""
         self.is_complete = True
         """False once a named statement has not been recorded."""
         self._definitions: dict[bytes, bytes] = {}  # Parse messages, by name
+        self._result_hashes: dict[bytes, int] = {}  # of the column types that the client was told
         self._missing_names: set[bytes] = set()  # that the current backend lacks
         self._changes: dict[bytes, int] = {}
         """By missing name: the batch of an unanswered replay or Close, which an error can skip."""
@@ -76,22 +96,22 @@ class StatementRegistry:
         if kind == BIND:
             if self._missing_names:
                 start += len(read_string(data, start, end)) + 1
-                return self._replay_statement(read_string(data, start, end), batch_index)
+                return self._replay_statement(_read_name(data, start, end), batch_index)
         elif kind == PARSE:
-            name = read_string(data, start, end)
+            name = _read_name(data, start, end)
             # The server must refuse a duplicate name.
             if (prefix := self._replay_statement(name, batch_index) if name else b"") is None:
                 return None
-            prefix += self._inspect_text(data, start + len(name) + 1, end, batch_index)
+            prefix += self._inspect_text(data, data.index(0, start) + 1, end, batch_index)
             self._add_parse(name, data[offset:end] if end <= len(data) else b"", batch_index)
             return prefix
         elif kind == QUERY:
             return self._inspect_text(data, start, end, batch_index)
         elif kind in (DESCRIBE, CLOSE):
             is_statement = start < end and data[start] == _STATEMENT_TYPE
-            subject = read_string(data, start + 1, end) if is_statement else None
+            subject = _read_name(data, start + 1, end) if is_statement else None
             if kind == DESCRIBE:
-                return b"" if subject is None else self._replay_statement(subject, batch_index)
+                return b"" if subject is None else self._add_describe(subject, batch_index)
             is_missing = subject is not None and subject in self._missing_names
             if is_missing and self._changes.setdefault(subject or b"", batch_index) != batch_index:
                 return None
@@ -113,8 +133,36 @@ class StatementRegistry:
                 self._definitions[name] = definition
         return is_injected
 
+    def record_parameter_types(self, body: bytes) -> bool:
+        """Apply a ParameterDescription. Return whether the client must not see it."""
+        if not self.descriptions:
+            return False
+        self.described = _, name, is_injected = self.descriptions.popleft()
+        if (definition := self._definitions.get(name)) and not is_injected:
+            query_end = definition.index(0, definition.index(0, HEADER_BYTES) + 1) + 1
+            self._definitions[name] = build_message(
+                PARSE, definition[HEADER_BYTES:query_end] + body
+            )
+            self._byte_count += len(self._definitions[name]) - len(definition)
+        return is_injected
+
+    def check_result_types(self, fields: bytes) -> bool:
+        """Apply the reply that ends `described`. Return whether the client must not see it."""
+        assert self.described
+        (_, name, is_injected), self.described = self.described, None
+        if name in self._definitions:
+            result_hash = hash(b"".join(_find_type_oids(fields)))
+            if is_injected and self._result_hashes.get(name, result_hash) != result_hash:
+                message = "the result type of a prepared statement has changed; reconnect"
+                raise FatalError(SqlState.CONNECTION_FAILURE, message)
+            self._result_hashes[name] = result_hash
+        return is_injected
+
     def discard_requests(self, finished_batch_count: int) -> None:
         """Drop the requests that finished batches have not answered, because of an error."""
+        self.described = None
+        while self.descriptions and self.descriptions[0].batch_index < finished_batch_count:
+            self.descriptions.popleft()
         while self.requests and self.requests[0].batch_index < finished_batch_count:
             _, name, definition, is_injected = self._pop_request()
             self._byte_count -= _get_cost(definition)
@@ -129,15 +177,26 @@ class StatementRegistry:
 
     def _forget_statement(self, name: bytes) -> None:
         self._byte_count -= _get_cost(self._definitions.pop(name, b""))
+        self._result_hashes.pop(name, None)
         self._missing_names.discard(name)
 
-    def _add_request(self, request: _Request) -> None:
-        if len(self.requests) >= MAX_UNANSWERED_COUNT:
-            message = f"more than {MAX_UNANSWERED_COUNT} Parse and Close messages are unanswered"
+    def _check_unanswered_count(self) -> None:
+        if len(self.requests) + len(self.descriptions) >= MAX_UNANSWERED_COUNT:
+            message = f"more than {MAX_UNANSWERED_COUNT} messages about statements are unanswered"
             raise FatalError(SqlState.LIMIT_EXCEEDED, message)
+
+    def _add_request(self, request: _Request) -> None:
+        self._check_unanswered_count()
         self.requests.append(request)
 
+    def _add_describe(self, name: bytes, batch_index: int) -> bytes | None:
+        self._check_unanswered_count()
+        if (prefix := self._replay_statement(name, batch_index)) is not None:
+            self.descriptions.append(_Description(batch_index, name, False))
+        return prefix
+
     def _add_parse(self, name: bytes, definition: bytes, batch_index: int) -> None:
+        """`definition` is empty if the message is streamed."""
         if not name:
             self._forget_statement(name)
         cost = _get_cost(definition)
@@ -154,7 +213,10 @@ class StatementRegistry:
             return b"" if self._changes[name] == batch_index else None
         self._changes[name] = batch_index
         self._add_request(_Request(batch_index, name, b"", True))
-        return self._definitions[name]
+        if name not in self._result_hashes:
+            return self._definitions[name]
+        self.descriptions.append(_Description(batch_index, name, True))
+        return self._definitions[name] + build_message(DESCRIBE, b"S%s\0" % name)
 
     def _inspect_text(self, data: bytes, start: int, end: int, batch_index: int) -> bytes:
         """Give a `DEALLOCATE` something to remove. The Parse of an empty query cannot fail."""

@@ -1,5 +1,6 @@
 """Resets, limits, queues and prepared statements of the data plane's pools."""
 
+import struct
 import time
 
 import psycopg
@@ -217,3 +218,22 @@ def test_abandoned_statement_counts_toward_the_limit_until_its_timeout(proxy, mo
     other.execute("SELECT")
     assert time.monotonic() - start_time > 0.99
     proxy.wait_for_event(tenant, "PgSleep", expected_count=0)
+
+
+def test_replayed_statement_keeps_the_types_that_its_client_was_told(proxy):
+    """A driver such as asyncpg encodes and decodes values by a statement's first description."""
+    tenant = proxy.create_tenant()
+    client, other = proxy.connect_wire_client(tenant), proxy.connect(tenant)
+    for name, query in (("write", "INSERT INTO note VALUES ($1)"), ("read", "TABLE note")):
+        client.send_messages(build_parse(query, name), build_request("D", b"S", name))
+    client.send_messages(SYNC)
+    assert client.read_until() == "1tn1tTZ"
+    other.execute("ALTER TABLE note ALTER id TYPE real")
+
+    binary_seven = struct.pack("!hhhiih", 1, 1, 1, 4, 7, 0)
+    execution = build_request("B", "", "write", binary_seven) + build_request("E", "", bytes(4))
+    client.send_messages(execution, SYNC)
+    assert client.read_until() == "2CZ"
+    assert fetch_value(other, "TABLE note") == 7
+    client.send_messages(build_execution("read"), SYNC)
+    assert client.read_until() == "E(08006)"
