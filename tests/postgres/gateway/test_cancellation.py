@@ -375,7 +375,9 @@ def test_cancel_request_over_a_unix_socket_keeps_the_connection(create_cluster, 
             wait_until(lambda: fetch_value(monitor, query), "the standby streams again")
         cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
         url = f"host={directory} port={primary.port} user=postgres dbname=postgres"
-        cluster.run_json("server", "add", "db-0", f"--connection-string={url}")
+        cluster.run_json(
+            "server", "add", "db-0", f"--connection-string={url}", "--durability=asynchronous"
+        )
         cluster.run_json("tenant", "create", "acme")
         with (
             contextlib.closing(connect_to_tenant(cluster, "acme")) as client,

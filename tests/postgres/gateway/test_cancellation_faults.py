@@ -66,7 +66,9 @@ def test_gateway_survives_abandoned_requests_for_a_unix_socket(create_cluster, s
         )
         cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
         conninfo = f"host={directory} port={primary.port} user=postgres dbname=postgres"
-        cluster.run_json("server", "add", "db-0", f"--connection-string={conninfo}")
+        cluster.run_json(
+            "server", "add", "db-0", f"--connection-string={conninfo}", "--durability=asynchronous"
+        )
         cluster.run_json("tenant", "create", "acme")
         url, password = cluster.get_tenants()["acme"]["connection_url"], get_password(cluster)
         gateway = cluster.get_process(GATEWAY).find_process()

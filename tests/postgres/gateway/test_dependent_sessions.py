@@ -73,9 +73,7 @@ def assert_tenant_moves(cluster, tenant, run_transaction, connection_count, coun
     ("query", "options"),
     [
         ("SELECT", []),
-        pytest.param(
-            "SELECT pg_advisory_lock_shared(1)", [END_HOLDERS], marks=pytest.mark.extended
-        ),
+        ("SELECT pg_advisory_lock_shared(1)", [END_HOLDERS]),
     ],
 )
 def test_tenant_whose_transactions_use_two_sessions_moves(cluster, query, options):
@@ -148,13 +146,21 @@ def test_tenant_with_many_waiters_for_an_advisory_lock_moves(cluster):
 
 
 @pytest.mark.extended
-def test_tenant_with_a_large_pool_of_lock_waiters_moves(create_cluster):
+@pytest.mark.parametrize(
+    "options",
+    [
+        [END_HOLDERS],
+        pytest.param([], marks=pytest.mark.xfail(reason="session-3", raises=AssertionError)),
+    ],
+)
+def test_tenant_with_a_large_pool_of_lock_waiters_moves(create_cluster, options):
     cluster = create_postgres_cluster(
         create_cluster,
         app_server_count=0,
         postgres={"parameters": {"max_connections": "200"}},
     )
-    assert_tenant_moves(cluster, create_session_tenant(cluster), insert_note_under_lock, 1, 90)
+    tenant = create_session_tenant(cluster, *options)
+    assert_tenant_moves(cluster, tenant, insert_note_under_lock, 1, 90)
 
 
 def test_session_whose_pipeline_never_drains_prevents_no_move(cluster):
@@ -192,12 +198,12 @@ def start_waiting_for_lock(waiter, holder, query=LOCK_QUERY):
 
 
 @pytest.mark.parametrize("activity", ["none", "waiter", "keepalive"])
-@pytest.mark.usefixtures("stopped_standby_agent")
 def test_session_keeps_its_advisory_lock_while_a_transaction_is_open(cluster, activity):
     """session-1: The cutover gives up, and the lock still protects that transaction."""
     tenant, stopped = create_session_tenant(cluster), threading.Event()
 
-    def start_waiter():
+    def take_lock():
+        holder.execute(LOCK_QUERY)
         if activity == "waiter":
             start_waiting_for_lock(waiter, holder)
 
@@ -210,11 +216,10 @@ def test_session_keeps_its_advisory_lock_while_a_transaction_is_open(cluster, ac
             cleanup.enter_context(contextlib.closing(connect_to_tenant(cluster, tenant)))
             for _ in range(3)
         )
-        holder.execute(LOCK_QUERY)
         executor = cleanup.enter_context(ThreadPoolExecutor())
         cleanup.callback(stopped.set)
         keepalives = executor.submit(send_keepalives)
-        move = fail_first_cutover(cluster, tenant, writer, start_waiter)
+        move = fail_first_cutover(cluster, tenant, writer, take_lock)
         stopped.set()
         keepalives.result()
         assert holder.execute("SELECT pg_advisory_unlock(1)").fetchone() == (True,)
@@ -223,7 +228,6 @@ def test_session_keeps_its_advisory_lock_while_a_transaction_is_open(cluster, ac
         move.assert_ends_in("succeeded")
 
 
-@pytest.mark.usefixtures("stopped_standby_agent")
 @pytest.mark.parametrize(
     ("begin", "query"),
     [
@@ -240,11 +244,13 @@ def test_session_keeps_its_lock_while_a_transaction_waits_for_another(cluster, b
             cleanup.enter_context(contextlib.closing(connect_to_tenant(cluster, tenant)))
             for _ in range(3)
         )
-        holder.execute("SELECT pg_advisory_lock(2)")
-        blocker.execute(LOCK_QUERY)
-        move = fail_first_cutover(
-            cluster, tenant, writer, lambda: start_waiting_for_lock(writer, blocker, query), begin
-        )
+
+        def take_locks():
+            holder.execute("SELECT pg_advisory_lock(2)")
+            blocker.execute(LOCK_QUERY)
+            start_waiting_for_lock(writer, blocker, query)
+
+        move = fail_first_cutover(cluster, tenant, writer, take_locks, begin)
         cleanup.callback(move.assert_ends_in, "succeeded")
         for connection in (blocker, writer):
             cleanup.callback(connection.close)

@@ -37,14 +37,13 @@ def has_result(connection):
     return not connection.pgconn.is_busy()
 
 
-@pytest.mark.usefixtures("stopped_standby_agent")
 def test_session_that_waits_for_an_idle_sessions_lock_prevents_no_move(cluster):
     tenant = create_session_tenant(cluster, END_HOLDERS)
     with (
         contextlib.closing(connect_to_tenant(cluster, tenant)) as leader,
         contextlib.closing(connect_to_tenant(cluster, tenant)) as candidate,
     ):
-        with cluster.pause_operation_at(
+        with cluster.suspend_operation_at(
             "server.before_freeze", "move", tenant, "--to=db-1"
         ) as move:
             leader.execute("SELECT pg_advisory_lock(1)")
@@ -52,17 +51,16 @@ def test_session_that_waits_for_an_idle_sessions_lock_prevents_no_move(cluster):
         move.assert_ends_in("succeeded")
 
 
-@pytest.mark.usefixtures("stopped_standby_agent")
 def test_session_keeps_its_pipelined_wait_for_an_advisory_lock(cluster):
     tenant, agent_log = create_session_tenant(cluster), cluster.get_primary("db-0").log_file
     with (
         contextlib.closing(connect_to_tenant(cluster, tenant)) as client,
         contextlib.closing(connect_to_tenant(cluster, tenant)) as lock_holder,
     ):
-        lock_holder.execute("SELECT pg_advisory_lock(1)")
-        with cluster.pause_operation_at(
+        with cluster.suspend_operation_at(
             "server.before_freeze", "move", tenant, "--to=db-1"
         ) as move:
+            lock_holder.execute(LOCK_QUERY)
             send_batches(client, "SELECT pg_sleep(0.1)", "SELECT pg_advisory_lock(1)")
             waiters = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
             wait_until(lambda: lock_holder.execute(waiters).rowcount, "the second batch waits")
@@ -75,7 +73,6 @@ def test_session_keeps_its_pipelined_wait_for_an_advisory_lock(cluster):
         move.assert_ends_in("succeeded")
 
 
-@pytest.mark.usefixtures("stopped_standby_agent")
 @pytest.mark.parametrize("has_waiter", [False, True])
 def test_lock_protects_the_work_of_another_session_until_it_is_released(cluster, has_waiter):
     """session-1, closing-2"""
@@ -85,18 +82,29 @@ def test_lock_protects_the_work_of_another_session_until_it_is_released(cluster,
             cleanup.enter_context(contextlib.closing(connect_to_tenant(cluster, tenant)))
             for _ in range(3)
         )
-        holder.execute(LOCK_QUERY)
 
-        def start_waiter():
+        def take_lock():
+            holder.execute(LOCK_QUERY)
             if has_waiter:
                 start_waiting_for_lock(waiter, holder)
 
-        move = fail_first_cutover(cluster, tenant, writer, start_waiter, begin="SELECT")
+        move = fail_first_cutover(cluster, tenant, writer, take_lock, begin="SELECT")
         writer.execute("INSERT INTO note DEFAULT VALUES")
         assert not (has_waiter and has_result(waiter))
         assert holder.execute(UNLOCK_QUERY).fetchone() == (True,)
         waiter.close()
         move.assert_ends_in("succeeded")
+
+
+def test_move_names_the_holder_of_a_lock_and_waits_for_its_release(cluster):
+    tenant, agent_log = create_session_tenant(cluster), cluster.get_primary("db-0").log_file
+    with contextlib.closing(connect_to_tenant(cluster, tenant)) as holder:
+        holder.execute(LOCK_QUERY)
+        operation_id = cluster.start_operation("move", tenant, "--to=db-1")
+        reason = f"pid {holder.info.backend_pid} holds an advisory lock"
+        wait_until(lambda: reason in agent_log.read_text(), "the cutover waits")
+        assert holder.execute(UNLOCK_QUERY).fetchone() == (True,)
+        cluster.assert_operation_reaches(operation_id, "succeeded")
 
 
 def test_ended_lock_holders_other_session_ends_with_its_lock(cluster):

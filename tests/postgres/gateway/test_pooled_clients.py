@@ -183,7 +183,7 @@ def test_changed_type_oids_end_only_that_tenants_clients(cluster):
     """Logins are in progress throughout."""
     tenant, other = create_tenant(cluster), create_tenant(cluster)
     url, password = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster)
-    is_finished = threading.Event()
+    is_finished, outcomes = threading.Event(), set()
 
     def log_in_repeatedly():
         while not is_finished.wait(0.01):
@@ -203,17 +203,16 @@ def test_changed_type_oids_end_only_that_tenants_clients(cluster):
         logins = [executor.submit(log_in_repeatedly) for _ in range(3)]
         for server, has_type in [("db-1", True), ("db-0", False), ("db-1", False), ("db-0", True)]:
             client = cleanup.enter_context(contextlib.closing(connect_to_tenant(cluster, tenant)))
-            client.execute(
-                "CREATE TYPE state AS ENUM ()" if has_type else "DROP TYPE IF EXISTS state"
-            )
+            client.execute("DROP TYPE IF EXISTS state;" + has_type * "CREATE TYPE state AS ENUM ()")
             former_oid = read_type_oid(client)
             cluster.run_json("move", tenant, f"--to={server}")
             with connect_to_tenant(cluster, tenant) as new_client:
                 is_ended = read_type_oid(new_client) != former_oid
             with pytest.raises(psycopg.OperationalError) if is_ended else contextlib.nullcontext():
                 client.execute("SELECT")
-            print("ENDED", has_type, is_ended)
+            outcomes.add(is_ended)
             assert fetch_value(unaffected, "SELECT current_database()") == other
+    assert outcomes == {False, True}
     for login in logins:
         login.result()
 
@@ -384,7 +383,7 @@ def test_idle_client_that_keeps_its_server_connection_prevents_no_move(cluster, 
 def fail_first_cutover(cluster, tenant, connection, before_cutover=lambda: None, begin=WRITE_QUERY):
     """Return the move once it has given up on a transaction, which `connection` leaves open."""
     agent_log = cluster.get_primary("db-0").log_file
-    with cluster.pause_operation_at("server.before_freeze", "move", tenant, "--to=db-1") as move:
+    with cluster.suspend_operation_at("server.before_freeze", "move", tenant, "--to=db-1") as move:
         connection.execute(begin)
         before_cutover()
         retry_count = agent_log.read_text().count("export_retrying")
@@ -392,7 +391,6 @@ def fail_first_cutover(cluster, tenant, connection, before_cutover=lambda: None,
     return move
 
 
-@pytest.mark.usefixtures("stopped_standby_agent")
 def test_session_keeps_its_open_transaction_while_a_cutover_waits(cluster):
     tenant, is_finished = create_session_tenant(cluster), threading.Event()
     arguments = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster), is_finished
