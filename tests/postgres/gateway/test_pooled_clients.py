@@ -179,44 +179,6 @@ def test_cutover_ends_after_the_paused_gateway_has_failed(cluster):
     assert has_moved == (state == "succeeded")
 
 
-def test_changed_type_oids_end_only_that_tenants_clients(cluster):
-    """Logins are in progress throughout."""
-    tenant, other = create_tenant(cluster), create_tenant(cluster)
-    url, password = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster)
-    is_finished, outcomes = threading.Event(), set()
-
-    def log_in_repeatedly():
-        while not is_finished.wait(0.01):
-            with (
-                psycopg.connect(url, password=password, autocommit=True) as connection,
-                contextlib.suppress(psycopg.OperationalError),
-            ):
-                assert fetch_value(connection, "SELECT current_database()") == tenant
-
-    def read_type_oid(connection):
-        return fetch_value(connection, "SELECT to_regtype('state')::oid")
-
-    with contextlib.ExitStack() as cleanup:
-        unaffected = cleanup.enter_context(connect_to_tenant(cluster, other))
-        executor = cleanup.enter_context(ThreadPoolExecutor())
-        cleanup.callback(is_finished.set)
-        logins = [executor.submit(log_in_repeatedly) for _ in range(3)]
-        for server, has_type in [("db-1", True), ("db-0", False), ("db-1", False), ("db-0", True)]:
-            client = cleanup.enter_context(contextlib.closing(connect_to_tenant(cluster, tenant)))
-            client.execute("DROP TYPE IF EXISTS state;" + has_type * "CREATE TYPE state AS ENUM ()")
-            former_oid = read_type_oid(client)
-            cluster.run_json("move", tenant, f"--to={server}")
-            with connect_to_tenant(cluster, tenant) as new_client:
-                is_ended = read_type_oid(new_client) != former_oid
-            with pytest.raises(psycopg.OperationalError) if is_ended else contextlib.nullcontext():
-                client.execute("SELECT")
-            outcomes.add(is_ended)
-            assert fetch_value(unaffected, "SELECT current_database()") == other
-    assert outcomes == {False, True}
-    for login in logins:
-        login.result()
-
-
 @pytest.mark.extended
 def test_clients_are_served_after_a_downgrade(create_cluster):
     servers = [{"name": "db-0", "postgres_version": 17}, {"name": "db-1", "postgres_version": 15}]

@@ -1,5 +1,8 @@
 """JDBC caches column names by a table's OID, on a connection that outlives a move."""
 
+import contextlib
+
+import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
@@ -122,16 +125,23 @@ def test_counter_skips_the_former_oids_that_it_approaches_after_a_move(cluster):
     wait_until(lambda: advance_counter(cluster, TARGET, 0) > max(earlier), "the agent skips them")
 
 
-@pytest.mark.xfail(reason="drivers-5: a later table", raises=AssertionError)
-def test_table_that_is_created_after_a_move_gets_no_former_oid(cluster):
+def test_table_that_is_created_after_a_move_misleads_no_earlier_client(cluster):
+    """drivers-5: The tables can get former OIDs before the agent has skipped those."""
     advance_counter(cluster, SOURCE, choose_unused_oid(cluster))
     tenant = create_tenant(cluster, "earlier")
     earlier = read_tables(tenant, SOURCE)
-    tenant.move()
-    advance_counter(cluster, TARGET, min(earlier))
-    with tenant.connect() as connection:
-        connection.execute("".join(f"CREATE TABLE later_{index} ();" for index in range(100)))
-    assert_no_oid_is_reassigned(earlier, tenant, TARGET)
+    with contextlib.closing(tenant.connect()) as client:
+        client.execute("".join(f"SELECT ctid FROM {name};" for name in earlier.values()))
+        tenant.move()
+        advance_counter(cluster, TARGET, min(earlier))
+        client.execute("".join(f"CREATE TABLE later_{index} ();" for index in range(100)))
+        current = read_tables(tenant, TARGET)
+        for oid in sorted(current, key=earlier.__contains__):
+            if oid in earlier:
+                with pytest.raises(psycopg.OperationalError, match="named another table"):
+                    client.execute(f"SELECT ctid FROM {current[oid]}")
+                break
+            assert client.execute(f"SELECT ctid FROM {current[oid]}").pgresult.ftable(0) == oid
 
 
 def test_table_oid_never_names_two_tables_on_one_connection(create_cluster):

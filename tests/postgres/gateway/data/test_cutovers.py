@@ -1,7 +1,9 @@
 """Pauses, new targets, leases and shutdown of the data plane."""
 
+import contextlib
 import dataclasses
 import math
+import threading
 import time
 
 import psycopg
@@ -119,6 +121,33 @@ def test_client_that_cannot_continue_gets_an_error(proxy, case):
     move_tenant(proxy, tenant, types_epoch=2 if case == "types" else 1)
     client.send_messages(build_request("Q", "SELECT"))
     assert client.read_until() == ("E(28000)" if case == "rejection" else "E(57P01)")
+
+
+def test_changed_type_oids_end_only_that_tenants_clients(proxy, executor):
+    """Logins are in progress throughout, and none fails."""
+    tenant, other, is_finished = proxy.create_tenant(), proxy.create_tenant(), threading.Event()
+
+    def log_in_repeatedly():
+        while not is_finished.is_set():
+            with proxy.connect(tenant) as connection, contextlib.suppress(psycopg.OperationalError):
+                assert fetch_value(connection, "SELECT current_database()") == tenant
+
+    unaffected = proxy.connect(other)
+    logins = [executor.submit(log_in_repeatedly) for _ in range(3)]
+    try:
+        for epoch in range(2, 12):
+            client, types_epoch = proxy.connect(tenant), epoch - epoch % 2
+            assert proxy.call("pause_tenant", tenant, 60)
+            proxy.change_location(tenant, epoch=epoch, types_epoch=types_epoch)
+            proxy.call("resume_tenant", tenant)
+            is_ended = types_epoch == epoch
+            with pytest.raises(psycopg.OperationalError) if is_ended else contextlib.nullcontext():
+                client.execute("SELECT")
+            assert fetch_value(unaffected, "SELECT current_database()") == other
+    finally:
+        is_finished.set()
+    for login in logins:
+        login.result()
 
 
 def test_client_outlasts_another_hash_of_the_stored_password(proxy):
