@@ -1,6 +1,7 @@
 """A stand-in member returns with a disk from before its server's rebuild."""
 
 import signal
+import tarfile
 
 import pytest
 
@@ -9,6 +10,14 @@ from tenantshift.verification.polling import wait_until
 
 def list_copies(member):
     return sorted(path.name for path in (member.data_directory / "tenants").iterdir())
+
+
+def list_archived_copies(member):
+    names = []
+    for path in member.data_directory.glob("set-aside-*.tar"):
+        with tarfile.open(path) as archive:
+            names += [entry.name.removeprefix("tenants/") for entry in archive if entry.isdir()]
+    return names
 
 
 def create_server_with_snapshots(create_cluster, replica_count):
@@ -22,16 +31,13 @@ def create_server_with_snapshots(create_cluster, replica_count):
 
 
 def restore_members(cluster, snapshots):
-    """Returns once each member has erased its snapshot, or `status` says that one refuses it."""
+    """Returns once each member has set its snapshot aside, and `status` says so."""
     for member, snapshot in snapshots.items():
         member.restore_disk(snapshot)
     for member in snapshots:
         member.start()
     wait_until(
-        lambda: (
-            not any(map(list_copies, snapshots))
-            or "tenants of incarnation=1" in cluster.run_command("status").stdout
-        ),
+        lambda: cluster.run_command("status").stdout.count("has set aside") >= len(snapshots),
         "the members have checked their directories",
     )
 
@@ -50,13 +56,10 @@ def test_lost_incarnation_is_not_erased_after_a_later_rebuild(create_cluster):
 
     restore_members(cluster, snapshots)
 
-    assert list_copies(member) == [f"{tenant}.1"]
+    assert list_archived_copies(member) == [f"{tenant}.1"]
 
 
-@pytest.mark.parametrize(
-    "replica_count",
-    [1, pytest.param(3, marks=pytest.mark.xfail(reason="admin-3", raises=AssertionError))],
-)
+@pytest.mark.parametrize("replica_count", [1, 3])
 def test_restored_backup_of_every_member_is_kept(create_cluster, replica_count):
     cluster, tenant, snapshots = create_server_with_snapshots(create_cluster, replica_count)
     cluster.run_json("rebuild", "db-0", "--yes")
@@ -64,7 +67,7 @@ def test_restored_backup_of_every_member_is_kept(create_cluster, replica_count):
 
     restore_members(cluster, snapshots)
 
-    assert [f"{tenant}.1"] in map(list_copies, snapshots)
+    assert list(map(list_archived_copies, snapshots)) == [[f"{tenant}.1"]] * replica_count
 
 
 @pytest.mark.parametrize("replica_count", [2, 3])

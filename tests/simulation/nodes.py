@@ -1,8 +1,11 @@
 """The real programs of a region, each on a simulated machine."""
 
 import asyncio
+import io
+import tarfile
 
 from tenantshift.catalog.stores.remote import RemoteStore, register_store_handlers
+from tenantshift.dbserver.archives import ARCHIVE_PREFIX
 from tenantshift.dbserver.member import Member
 from tenantshift.dbserver.settings import DbServerSettings
 from tenantshift.orchestrator.core.settings import OrchestratorSettings
@@ -184,3 +187,14 @@ class MemberNode(Node):
     def list_copy_directories(self):
         directory = self.volume.root.contents.get("tenants")
         return sorted(directory.contents) if directory else []
+
+    def list_archives(self):
+        return sorted(name for name in self.volume.root.contents if name.startswith(ARCHIVE_PREFIX))
+
+    def list_archived_copies(self):
+        paths = []
+        for name in self.list_archives():
+            contents = io.BytesIO(self.volume.find_inode(name).contents)
+            with tarfile.open(fileobj=contents) as archive:
+                paths += archive.getnames()
+        return sorted({path.split("/")[1] for path in paths if "/" in path})

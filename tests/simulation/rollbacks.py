@@ -18,7 +18,6 @@ import structlog
 from tenantshift.catalog import rollbacks
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.servers import get_server_keys
-from tenantshift.dbserver.data_directory import WAL_PATH
 from tenantshift.dbserver.serving.driver import StandinDriver
 from tenantshift.orchestrator.recovery.unexpected_copies import (
     delete_unexpected_copy,
@@ -28,7 +27,6 @@ from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
 from tenantshift.protocol.errors import RowNotFoundError, TenantshiftError
 from tenantshift.protocol.types import CopyId, CopyRole
-from tenantshift.replication.wal_format import decode_header
 from tests.simulation import scenario
 from tests.simulation.checker import Checker
 from tests.simulation.cutover import SOURCE, TENANT, InterruptedMove, list_members
@@ -59,7 +57,6 @@ class RollbackChecker(Checker):
         super().__init__(loop)
         self.server = None  # whose disk is rolled back
         self.snapshot_time = self.rollback_time = math.inf
-        self.is_disk_replaced = False
         self.inserted_rows = []
         self.published_epochs = {}  # by tenant, at `rollback_time`
         self.confirmations = []  # (server, copy, time)
@@ -337,25 +334,9 @@ async def _act_as_operator(fleet):
                 if view.state == "quarantined":
                     fleet.checker.quarantined_servers.add(view.name)
                     await fleet.call_admin(partial(accept_rollback, name=view.name))
-                elif "move the directory aside" in (view.state_reason or ""):
-                    _move_directory_aside(fleet, view)
             region = await fleet.call_admin(lambda api: api.region_admin.get_region())
             for problem in sorted(region.problems, key=lambda p: p.kind != "missing_copy"):
                 await scenario.ignore_product_errors(_resolve_problem(fleet, problem))
-
-
-def _move_directory_aside(fleet, view):
-    """A sole member keeps a disk from before its server's rebuild, and asks for this."""
-    checker, (node,) = fleet.checker, list_members(fleet, view.name)
-    checker.require(view.name == checker.server, f"an intact disk is refused: {view.state_reason}")
-    if not checker.is_disk_replaced:  # The report outlasts the disk until the next heartbeat.
-        header = decode_header(bytes(node.volume.find_inode(WAL_PATH).contents))
-        is_outdated = header.incarnation < view.incarnation and node.list_copy_directories()
-        checker.require(is_outdated, f"a usable disk is refused: {view.state_reason}")
-        checker.is_disk_replaced = True
-        node.cut_power()
-        node.replace_disk(None)
-        node.start()
 
 
 def accept_rollback(api, name):

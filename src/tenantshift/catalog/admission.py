@@ -184,7 +184,7 @@ def admit_creations(
             adopted_database=(server_name, identity) if identity else None,
         )
         write_placement(transaction, request.tenant, placement)
-        specs.append(_build_tenant_spec(request, copy))
+        specs.append(_build_tenant_spec(request, copy, tenant_id=creation_id))
     if specs:
         write_capacity(transaction, server_name, capacity)
         creation = CreationRecord(
@@ -324,10 +324,11 @@ def _check_selector(tenant: str, selector: Mapping[str, str], server: ServerReco
             )
 
 
-def _build_tenant_spec(request: CreationRequest, copy: CopyId) -> InitialCopySpec:
+def _build_tenant_spec(request: CreationRequest, copy: CopyId, tenant_id: str) -> InitialCopySpec:
     return InitialCopySpec(
         copy=copy,
         footprint=request.footprint,
+        tenant_id=tenant_id,
         seed_file_count=request.seed_file_count,
         seed_size_bytes=request.seed_size_bytes,
         adopted_database=request.adopted_database,

@@ -17,18 +17,22 @@ from tenantshift.catalog.records import (
     RegionRecord,
     ServerRecord,
     TenantEntry,
+    UnwitnessedDeletion,
 )
 from tenantshift.catalog.tables import Table
+from tenantshift.protocol.roster import RosterEntry
 
 REGION_NAME = "state"
 REGION = Table("fleet/region/", RegionRecord, is_rarely_written=True)[REGION_NAME]
 SERVERS = Table("fleet/server/", ServerRecord)
 REMOVED_SERVERS = Table("fleet/removed-server/", ServerRecord)
+ROSTER = Table("fleet/roster/", RosterEntry)  # by server name; see `protocol.roster`
 CAPACITIES = Table("fleet/ledger/", CapacityRecord)
 OPEN_MOVES = Table("fleet/move/", MoveRecord)
 MOVE_TOTALS = Table("fleet/move-totals/", MoveTotals)  # OPERATION_ID/SOURCE
 CREATIONS = Table("fleet/creation/", CreationRecord)
 DELETIONS = Table("fleet/deletion/", DeletionRecord)
+UNWITNESSED_DELETIONS = Table("fleet/unwitnessed-deletion/", UnwitnessedDeletion)  # TENANT.EPOCH
 WATCH_BARRIERS = Table("fleet/barrier/", bool)  # by orchestrator; see `synchronize_mirror`
 LEASES = Table("fleet/lease/", LeaseRecord)
 

@@ -68,6 +68,7 @@ def bound_first_epoch(previous: Placement, live_epoch: int, deleted_epoch: int =
     """
     if not previous.server or deleted_epoch >= previous.first_epoch:
         previous = replace(previous, adopted_database=None)
+    previous = replace(previous, deletion=None)
     if previous.server and previous.epoch == live_epoch:
         return previous
     if previous.server:  # The catalog has lost a move, or a deletion and a creation.

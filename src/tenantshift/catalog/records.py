@@ -1,6 +1,6 @@
 """The records of a region's catalog. `keys.py` says where each is stored. Times are Unix times."""
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from tenantshift.protocol.admin import ServerSpec
 from tenantshift.protocol.errors import FailureCause
@@ -18,6 +18,7 @@ from tenantshift.protocol.types import (
     ServerLimits,
     ServerState,
     Strategy,
+    TenantDeletion,
 )
 
 
@@ -29,11 +30,8 @@ class RegionRecord(Record, frozen=True, kw_only=True):
     identity: str  # replaced by each recovery, which fences the commands sent before it
     recovery_reason: str | None = None  # set while the catalog is rebuilt from the servers
     recovery_attempt_id: str | None = None  # only this attempt may write; new evidence clears it
-    expected_server_count: int = 0  # as remembered by members; cleared when moves are resumed
-    expected_server_sets: tuple[tuple[int, int], ...] = ()
-    """Each distinct `server_count` and `server_digest` of members. Cleared with the count."""
-    removed_server_names: tuple[str, ...] = ()  # removed while `expected_server_count` was set
-    added_server_names: tuple[str, ...] = ()  # added meanwhile, and not restored from a member
+    expected_server_count: int = 0
+    """As remembered by members, until their roster has as many names or moves are resumed."""
     moves_paused_reason: str | None = None
     pruned_epoch: int = 0  # a recovery could not learn which epochs up to this one were issued
 
@@ -47,10 +45,9 @@ class ServerRecord(Record, frozen=True, kw_only=True):
     labels: dict[str, str] = {}
     declared: ServerSpec | None = None  # the last edit of a fleet file that was applied
     incarnation: int = 1
-    erasable_incarnation: int = 0
-    erasure_identity: str | None = None  # of the catalog that ended `erasable_incarnation`
-    kept_incarnation: int = 0  # see `ServerAssignment`
-    first_identity: str | None = None  # see `ServerAssignment`
+    server_id: str | None = field(default=None, name="first_identity")
+    """Random, and equal in all incarnations. It distinguishes the server from a namesake that
+    another catalog has added. None after a restore, until a member reports it."""
     state: ServerState = ServerState.ACTIVE  # never QUARANTINED; see `visible_state`
     state_reason: str | None = None
     operation_id: str | None = None  # the operation that is draining or rebuilding the server
@@ -165,6 +162,7 @@ class Placement(Record, frozen=True, kw_only=True, gc=False):
     creation_error: tuple[str, str] | None = None  # code and message
     is_released: bool = False  # only in a tombstone: the tenant's database was kept
     is_lost: bool = False  # only in a tombstone: the tenant's server was declared lost
+    deletion: TenantDeletion | None = None  # only in a tombstone: proves which tenant has ended
 
 
 class TenantEntry(Record, frozen=True, kw_only=True, gc=False):
@@ -254,6 +252,13 @@ class DeletionRecord(Record, frozen=True, kw_only=True):
     incarnation: int
     copy: CopyId
     keep_data: bool = False
+
+
+class UnwitnessedDeletion(Record, frozen=True, kw_only=True):
+    """A finished deletion that no other server has stored yet."""
+
+    tenant: str
+    deletion: TenantDeletion
 
 
 class LeaseRecord(Record, frozen=True, kw_only=True):

@@ -4,14 +4,13 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import CAPACITIES, REGION, REMOVED_SERVERS, SERVERS
+from tenantshift.catalog.keys import CAPACITIES, REGION, REMOVED_SERVERS, ROSTER, SERVERS
 from tenantshift.catalog.records import CapacityRecord, ServerRecord
 from tenantshift.catalog.servers import (
     build_unknown_server_error,
     get_server_keys,
     read_region,
     read_server,
-    release_incarnation,
     set_server_state,
     write_server,
 )
@@ -20,11 +19,12 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.admin import MAX_LABEL_COUNT, ServerSpec, ServerUpdate
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError, StaleIncarnationError
 from tenantshift.protocol.membership import ReplicaConfiguration
+from tenantshift.protocol.roster import mark_joined, mark_removed
 from tenantshift.protocol.types import ServerLimits, ServerState
 
 
 def get_lifecycle_keys(name: str) -> list[AnyKey]:
-    return [*get_server_keys(name), REMOVED_SERVERS[name]]
+    return [*get_server_keys(name), REMOVED_SERVERS[name], ROSTER[name]]
 
 
 def build_server_record(spec: ServerSpec) -> ServerRecord:
@@ -64,18 +64,30 @@ def add_server(
         server = replace(
             server,
             incarnation=removed.incarnation + 1,
-            erasable_incarnation=removed.erasable_incarnation,
-            erasure_identity=removed.erasure_identity,
-            kept_incarnation=removed.kept_incarnation,
-            first_identity=removed.first_identity,
+            server_id=removed.server_id or server.server_id,
             version=removed.version,
         )
         transaction.delete(REMOVED_SERVERS[server.name])
     write_server(transaction, server)
     advance_server_versions(transaction, witnesses)
-    if (region := read_region(transaction)).expected_server_count:
-        names = tuple(sorted({*region.added_server_names, server.name}))
-        transaction.put(REGION, replace(region, added_server_names=names))
+
+
+def join_roster(transaction: RecordTransaction, name: str) -> None:
+    """Record that server `name` may hold tenants, so that a rebuilt catalog waits for it."""
+    server = transaction.get(SERVERS[name])
+    if server is None or server.is_lost:
+        return
+    if (server_id := server.server_id) is None:
+        server_id = read_region(transaction).identity  # The ledger of an earlier release has it.
+        transaction.put(SERVERS[name], replace(server, server_id=server_id))
+    transaction.put(ROSTER[name], mark_joined(transaction.get(ROSTER[name]), server_id))
+
+
+def remove_displaced_id(transaction: RecordTransaction, server: ServerRecord) -> None:
+    """Call this before `server` replaces the record, whose disks may have been a namesake's."""
+    known, entry = transaction.get(SERVERS[server.name]), transaction.get(ROSTER[server.name])
+    if known and entry and known.server_id != server.server_id:
+        transaction.put(ROSTER[server.name], mark_removed(entry, [known.server_id]))
 
 
 def merge_labels(
@@ -145,15 +157,11 @@ def remove_server(
             raise RefusedError(f"server {name} takes part in {workflow_id}; wait for it to finish")
     if not server.is_lost and (server.repair_requested_at is not None or server.tenant_problems):
         raise build_kept_copies_error(name)
-    is_known_empty = server.confirmed_boot_id is not None and not server.is_lost
-    removed = replace(server, version=capacity.version)
-    if is_known_empty:
-        removed = release_incarnation(transaction, removed)
-    transaction.put(REMOVED_SERVERS[name], removed)
+    transaction.put(REMOVED_SERVERS[name], replace(server, version=capacity.version))
     transaction.delete_all([SERVERS[name], CAPACITIES[name]])
-    if (region := read_region(transaction)).expected_server_count:
-        names = tuple(sorted({*region.removed_server_names, name}))
-        transaction.put(REGION, replace(region, removed_server_names=names))
+    if entry := transaction.get(ROSTER[name]):  # A loss also covers an absent namesake.
+        server_ids = list(entry) if server.is_lost else [server.server_id]
+        transaction.put(ROSTER[name], mark_removed(entry, server_ids))
 
 
 def build_kept_copies_error(name: str) -> RefusedError:

@@ -102,26 +102,14 @@ def set_server_state(
     return server if changed == server else write_server(transaction, changed)
 
 
-def release_incarnation(transaction: RecordTransaction, server: ServerRecord) -> ServerRecord:
-    """Return `server` with an erasable incarnation. One that ended otherwise stays protected."""
-    previous = server.incarnation - 1
-    is_previous_erasable = server.erasable_incarnation == previous
-    return replace(
-        server,
-        erasable_incarnation=server.incarnation,
-        erasure_identity=read_region(transaction).identity,
-        kept_incarnation=server.kept_incarnation if is_previous_erasable else previous,
-    )
-
-
 def start_next_incarnation(transaction: RecordTransaction, name: str) -> ServerRecord:
-    """End a converted server's incarnation, which lets its members erase their disks."""
+    """End the incarnation of a server without tenants. Its members continue with empty stores."""
     server, capacity = read_server(transaction, name)
     if not capacity.is_empty:
         raise RefusedError(f"server {name} still has tenants or unresolved moves")
     transaction.put(CAPACITIES[name], CapacityRecord(version=capacity.version))
     successor = replace(
-        release_incarnation(transaction, server),
+        server,
         incarnation=server.incarnation + 1,
         configuration=ReplicaConfiguration(server.members),
         needs_seal=server.state is ServerState.DRAINED,

@@ -4,14 +4,14 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import CREATIONS, DELETIONS, PLACEMENTS
+from tenantshift.catalog.keys import CREATIONS, DELETIONS, PLACEMENTS, UNWITNESSED_DELETIONS
 from tenantshift.catalog.placements import build_tombstone, read_placement, write_placement
-from tenantshift.catalog.records import CreationRecord, DeletionRecord
+from tenantshift.catalog.records import CreationRecord, DeletionRecord, UnwitnessedDeletion
 from tenantshift.catalog.rollbacks import request_repair
 from tenantshift.catalog.servers import get_server_keys, release_reservations
 from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.protocol.types import UsageReport
+from tenantshift.protocol.types import TenantDeletion, UsageReport
 
 MAX_TENANTS_PER_CREATION = 40  # each writes a placement and an index entry, of up to 9 kB each
 
@@ -65,13 +65,21 @@ def get_deletion_keys(deletion: DeletionRecord) -> list[AnyKey]:
 
 
 def finish_deletion(
-    transaction: RecordTransaction, deletion: DeletionRecord, report: UsageReport | None
+    transaction: RecordTransaction,
+    deletion: DeletionRecord,
+    report: UsageReport | None,
+    evidence: TenantDeletion | None = None,
+    needs_witness: bool = False,
 ) -> None:
     if transaction.get(DELETIONS[deletion.id]) is None:
         return
     tenant = deletion.copy.tenant
     tombstone = build_tombstone(read_placement(transaction, tenant))
-    write_placement(transaction, tenant, replace(tombstone, is_released=deletion.keep_data))
+    tombstone = replace(tombstone, is_released=deletion.keep_data, deletion=evidence)
+    write_placement(transaction, tenant, tombstone)
+    if evidence and needs_witness:
+        record = UnwitnessedDeletion(tenant=tenant, deletion=evidence)
+        transaction.put(UNWITNESSED_DELETIONS[str(deletion.copy)], record)
     release_reservations(transaction, deletion.server, [], report)
     transaction.delete(DELETIONS[deletion.id])
 

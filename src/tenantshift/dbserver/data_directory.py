@@ -7,6 +7,7 @@ from random import Random
 
 import structlog
 
+from tenantshift.dbserver.archives import write_archive
 from tenantshift.dbserver.disk import (
     Disk,
     get_replacement_path,
@@ -17,11 +18,18 @@ from tenantshift.dbserver.disk import (
 )
 from tenantshift.dbserver.engine import initialize_store
 from tenantshift.dbserver.envelope import CorruptDataError, decode_envelope, encode_envelope
+from tenantshift.dbserver.jobs.delete import delete_directory
+from tenantshift.dbserver.jobs.pacer import Pacer
 from tenantshift.dbserver.store.checkpoints import CHECKPOINT_PATH
-from tenantshift.dbserver.tables.manifest import TENANTS_DIRECTORY
+from tenantshift.dbserver.tables.manifest import (
+    TENANTS_DIRECTORY,
+    get_copy_directory,
+    list_copy_directories,
+)
+from tenantshift.handoff.state import LedgerState
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.failpoints import reach_failpoint
-from tenantshift.protocol.membership import ServerAssignment
+from tenantshift.protocol.membership import REPLACED_CATALOG_ADVICE, ServerAssignment
 from tenantshift.replication import wal_format
 from tenantshift.replication.interfaces import StateMachine
 from tenantshift.replication.local_log import LocalLog
@@ -75,9 +83,7 @@ class DataDirectory:
         await replace_file(self._disk, ASSIGNMENT_PATH, encode_envelope(assignment))
 
     async def prepare_incarnation(self, assignment: ServerAssignment) -> None:
-        """Make the directory belong to `assignment.incarnation`, erasing an earlier one."""
-        if self._has_tenants():
-            assignment.refuse_later_catalog(self.read_assignment())
+        """Make the directory belong to `assignment.incarnation`. No copy is erased."""
         header = self._read_header()
         if header is None:
             await self._prepare_without_header(assignment)
@@ -90,13 +96,33 @@ class DataDirectory:
             # After a process crash, the page cache may hold writes that were never synced.
             await self._disk.sync_paths([WAL_PATH, "."])
             await self._upgrade_header(header)
-        elif assignment.may_erase(header.incarnation) or not self._has_tenants():
-            await self._erase(assignment)
         else:
+            await self._replace_incarnation(assignment)
+
+    async def delete_released_copies(self, ledger: LedgerState) -> None:
+        """Delete the copies whose deletion this directory's own `ledger` has recorded."""
+        for copy in ledger.select_deleted_copies(list_copy_directories(self._disk)):
+            await delete_directory(self._disk, Pacer(), get_copy_directory(copy))
+
+    async def set_aside(self, assignment: ServerAssignment, description: str) -> None:
+        """Archive the contents, and continue as an empty directory of `assignment`."""
+        logger.warning("setting_data_directory_aside", description=description)
+        await write_archive(self._disk, description, (WAL_PATH, CHECKPOINT_PATH, ASSIGNMENT_PATH))
+        await self._initialize(assignment)
+
+    async def _replace_incarnation(self, assignment: ServerAssignment) -> None:
+        """A directory with tenants may be a restored backup, or have missed a drain."""
+        stored = self.read_assignment()
+        if not self._has_tenants():
+            await self._initialize(assignment)
+        elif stored and assignment.is_successor_of(stored):
+            await self.set_aside(assignment, f"incarnation-{stored.incarnation}")
+        else:
+            origin = f"incarnation={stored.incarnation}" if stored else "an unknown incarnation"
             raise ForeignDataError(
-                f"the data directory holds tenants of incarnation={header.incarnation}, but the "
-                f"server is in incarnation={assignment.incarnation}; move the directory aside "
-                "and restart the member"
+                f"the data directory holds tenants of {origin}, which is not known to precede the "
+                f"catalog's incarnation={assignment.incarnation}. {REPLACED_CATALOG_ADVICE}. "
+                "Otherwise move the directory aside and restart the member"
             )
 
     async def discard_log(self, incarnation: int) -> None:
@@ -134,13 +160,7 @@ class DataDirectory:
         stored = self.read_assignment()
         if stored and stored.incarnation == assignment.incarnation:
             raise DamagedWalError("the WAL is missing, or its header is unreadable")
-        is_erasable = stored is not None and assignment.may_erase(stored.incarnation)
-        if self._has_tenants() and not is_erasable:
-            raise ForeignDataError(
-                "the data directory holds tenants of an unknown incarnation; move it aside and "
-                "restart the member"
-            )
-        await self._erase(assignment)
+        await self._replace_incarnation(assignment)
 
     def _read_header(self) -> WalHeader | None:
         try:
@@ -154,7 +174,7 @@ class DataDirectory:
         has_directory = TENANTS_DIRECTORY in self._disk.list_directory(".")
         return has_directory and bool(self._disk.list_directory(TENANTS_DIRECTORY))
 
-    async def _erase(self, assignment: ServerAssignment) -> None:
+    async def _initialize(self, assignment: ServerAssignment) -> None:
         incarnation = assignment.incarnation
         logger.info("initializing_data_directory", incarnation=incarnation)
         reach_failpoint("member.before_initialize")

@@ -9,6 +9,7 @@ import structlog
 from msgspec.structs import replace
 
 from tenantshift.concurrency.wakeup import Wakeup
+from tenantshift.dbserver.archives import build_archive_problem, list_archives
 from tenantshift.dbserver.data_directory import DataDirectory
 from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.engine import StorageEngine
@@ -113,8 +114,19 @@ class Member:
 
     def build_report(self) -> MemberReport:
         report, disk = self._build_incarnation_report(), self._measure_disk()
-        problems = (*report.problems, *(disk.list_problems() if disk else ()))
+        problems = (
+            *report.problems,
+            *(disk.list_problems() if disk else ()),
+            *self._list_archive_problems(),
+        )
         return replace(report, resources=self._get_resources(), problems=problems)
+
+    def _list_archive_problems(self) -> list[Problem]:
+        try:
+            paths = list_archives(self._disk)
+        except OSError:  # A conversion hook may have removed the directory.
+            return []
+        return [build_archive_problem(self._settings.name, path) for path in paths]
 
     def _get_resources(self) -> ServerResources:
         if (disk := self._measure_disk()) is None:
@@ -189,9 +201,11 @@ class Member:
                 await self._handle_damage(assignment, error)
             else:
                 await self._serve_incarnation(incarnation)
-                await self._store_ledger_identity(incarnation)
                 self._rollback_order = None
                 self._before_reuse()
+                with contextlib.suppress(OSError):  # What remains is set aside.
+                    ledger = incarnation.engine.store.ledger.state
+                    await self._directory.delete_released_copies(ledger)
 
     async def _open_incarnation(
         self, assignment: ServerAssignment, resources: contextlib.ExitStack
@@ -275,16 +289,6 @@ class Member:
                 except OSError as error:  # The next heartbeat's reply causes a retry.
                     logger.warning("assignment_not_stored", error=str(error))
             await self._assignment_wakeup.wait()
-
-    async def _store_ledger_identity(self, ended: Incarnation) -> None:
-        """`refuse_later_catalog` needs it, and tenants can arrive before a heartbeat's reply."""
-        stored, followed = self._stored_assignment, ended.engine.store.ledger.state.catalog
-        if stored and followed and stored.catalog is None:
-            catalog = replace(followed, revision=0)  # The server record's version is unknown.
-            first_identity = stored.first_identity or followed.identity
-            stored = replace(stored, catalog=catalog, first_identity=first_identity)
-            with contextlib.suppress(OSError):  # Only the erasure frees a full disk.
-                await self._store_assignment(stored)
 
     async def _store_assignment(self, assignment: ServerAssignment) -> None:
         await self._directory.write_assignment(assignment)

@@ -14,6 +14,7 @@ from tenantshift.protocol.commands import (
     GetUsageReport,
     ListTenantUsage,
     ListUnmanagedData,
+    MergeRoster,
     PruneFloors,
     RunConversion,
     ServerInventory,
@@ -24,7 +25,8 @@ from tenantshift.protocol.commands import (
     describe_unmanaged_data,
 )
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.types import CatalogVersion, CopyRole, TenantUsage, UsageReport
+from tenantshift.protocol.roster import list_roster_changes
+from tenantshift.protocol.types import CatalogVersion, CopyId, CopyRole, TenantUsage, UsageReport
 
 RunHook = Callable[[str, str, int], Awaitable[None]]
 """Takes the hook's name, the server and its incarnation. Raises `RefusedError` on failure."""
@@ -67,14 +69,24 @@ class Administration:
     async def witness_change(self, command: WitnessChange) -> None:
         catalog = command.catalog
         record: records.Record
-        if command.deleted_copy and command.deleting_server:
+        if command.deletion:
+            tenant, deletion = command.deletion
             record = records.TenantDeleted(
-                command.deleted_copy, remote_server=command.deleting_server, catalog=catalog
+                CopyId(tenant, deletion.epoch),
+                remote_server=(deletion.server, deletion.incarnation),
+                tenant_id=deletion.tenant_id,
+                catalog=catalog,
             )
         else:  # Repeating the fence changes only the stored revision.
             boot_id = catalog.boot_id
             record = records.CatalogBootFenced(catalog.identity, boot_id, boot_id, catalog=catalog)
         await self._primary.commit(record)
+
+    async def merge_roster(self, request: MergeRoster) -> None:
+        state = self._primary.state
+        changes = list_roster_changes(state.roster, request.roster)
+        if changes or (request.server_id and not state.server_id):
+            await self._primary.commit(records.RosterMerged(changes, request.server_id))
 
     async def set_suspended(self, command: SetSuspended) -> None:
         self._primary.set_suspension(command.reason, command.catalog.revision)
@@ -163,5 +175,7 @@ class Administration:
             disks=disks,
             pruned_epoch=state.pruned_epoch,
             deleted_epochs=dict(state.deleted_epochs),
-            remote_deletions=dict(state.remote_deletions),
+            deletions=dict(state.deletions),
+            roster=state.roster,
+            server_id=state.server_id,
         )

@@ -133,6 +133,8 @@ class Cutover:
         """Return the point at which the target is prepared, or None after a transient failure."""
         move, server_key = self.move, self._primary.state.server_key
         timeout_seconds = move.max_write_pause_ms / 1000 * FREEZE_TIMEOUT_FRACTION
+        entry = self._primary.state.copies.get(move.source_copy)
+        tenant_id = entry.tenant_id if entry else ""  # The freeze refuses an absent copy.
         await reach_task_failpoint("server.before_freeze")
         try:
             async with asyncio.timeout(timeout_seconds):
@@ -143,6 +145,7 @@ class Cutover:
                     point,
                     hash_token(compute_token(server_key, move.target_copy, point.lsn)),
                     self._primary.generation,
+                    tenant_id,
                     server=move.target.name,
                     incarnation=move.target.incarnation,
                 )

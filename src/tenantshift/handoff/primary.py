@@ -118,8 +118,7 @@ class Primary:
         if entry:
             status = CopyStatus(entry.role, report, entry.is_deferred)
         else:
-            is_deleted = self.state.deleted_epochs.get(copy.tenant) == copy.epoch
-            status = CopyStatus(None, report, is_deleted=is_deleted)
+            status = CopyStatus(None, report, deletion=self.state.find_own_deletion(copy))
         if (handoff := self.state.handoffs.get(copy.tenant)) and handoff.time:
             return replace(status, last_handoff=(handoff.epoch, handoff.time))
         return status

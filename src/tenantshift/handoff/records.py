@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tenantshift.handoff.state import Handoff, LedgerState, OpenExport
 from tenantshift.handoff.tokens import hash_token
-from tenantshift.protocol.commands import CopyEntry, RemoteDeletion
+from tenantshift.protocol.commands import CopyEntry
 from tenantshift.protocol.errors import (
     BudgetExceededError,
     CatalogMismatchError,
@@ -20,6 +20,7 @@ from tenantshift.protocol.errors import (
     RefusedError,
     StaleEpochError,
 )
+from tenantshift.protocol.roster import Roster, list_roster_changes
 from tenantshift.protocol.types import (
     CatalogVersion,
     CopyId,
@@ -28,6 +29,7 @@ from tenantshift.protocol.types import (
     InitialCopySpec,
     MoveParameters,
     ServerLimits,
+    TenantDeletion,
 )
 
 IMPORT_ROLES = (CopyRole.IMPORTING, CopyRole.PREPARED)
@@ -35,6 +37,7 @@ ACTIVATED_ROLES = (CopyRole.ACTIVE, CopyRole.RETIRED)
 COMPLETE_INACTIVE_ROLES = (CopyRole.RETIRED, CopyRole.PREPARED)
 FENCEABLE_ROLES = (CopyRole.ACTIVE, CopyRole.CREATING)
 REVIVABLE_ROLES = (CopyRole.RETIRED, CopyRole.FENCED, CopyRole.PREPARED)
+MAX_DELETIONS_PER_NAME = 64
 
 
 class AlreadyAppliedError(RefusedError):
@@ -75,6 +78,11 @@ def _require_recent(state: LedgerState, catalog: CatalogVersion | None) -> None:
         raise CatalogMismatchError(
             f"revision={catalog.revision} is older than pruned_revision={state.pruned_revision}"
         )
+
+
+def _replace_entry(state: LedgerState, copy: CopyId, entry: CopyEntry) -> None:
+    """Store `entry` with the `tenant_id` of `copy`."""
+    state.put_copy(replace(entry, tenant_id=state.copies[copy].tenant_id))
 
 
 def _check_new_copy(state: LedgerState, copy: CopyId, catalog: CatalogVersion | None) -> None:
@@ -133,6 +141,15 @@ class CatalogBootFenced(BaseRecord, frozen=True):
             state.catalog_boot_id = self.boot_id
 
 
+class RosterMerged(BaseRecord, frozen=True):
+    roster: Roster
+    server_id: str | None
+
+    def apply(self, state: LedgerState) -> None:
+        state.roster = state.roster | list_roster_changes(state.roster, self.roster)
+        state.server_id = state.server_id or self.server_id
+
+
 class LimitsSet(BaseRecord, frozen=True):
     limits: ServerLimits
     revision: int
@@ -152,7 +169,10 @@ class CreationStarted(BaseRecord, frozen=True):
         _check_new_copy(state, self.spec.copy, self.catalog)
 
     def apply(self, state: LedgerState) -> None:
-        state.put_copy(CopyEntry(self.spec.copy, CopyRole.CREATING, self.spec.footprint))
+        spec = self.spec
+        state.put_copy(
+            CopyEntry(spec.copy, CopyRole.CREATING, spec.footprint, tenant_id=spec.tenant_id)
+        )
 
 
 class CreationFinished(BaseRecord, frozen=True):
@@ -162,7 +182,7 @@ class CreationFinished(BaseRecord, frozen=True):
         _require_role(state, self.copy, CopyRole.CREATING)
 
     def apply(self, state: LedgerState) -> None:
-        state.put_copy(CopyEntry(self.copy, CopyRole.ACTIVE))
+        _replace_entry(state, self.copy, CopyEntry(self.copy, CopyRole.ACTIVE))
 
 
 class ImportStarted(BaseRecord, frozen=True):
@@ -199,6 +219,7 @@ class ImportPrepared(BaseRecord, frozen=True):
     lsn: int
     token_hash: bytes
     source_generation: int = 0
+    tenant_id: str = ""
 
     def check(self, state: LedgerState) -> None:
         """An earlier primary's prepare may have writes that were lost with that primary."""
@@ -209,7 +230,9 @@ class ImportPrepared(BaseRecord, frozen=True):
     def apply(self, state: LedgerState) -> None:
         entry = state.copies[self.copy]
         if self.lsn >= entry.prepared_lsn:  # A delayed prepare must not invalidate the token.
-            prepared = replace(entry, role=CopyRole.PREPARED, token_hash=self.token_hash)
+            prepared = replace(
+                entry, role=CopyRole.PREPARED, token_hash=self.token_hash, tenant_id=self.tenant_id
+            )
             state.put_copy(
                 replace(prepared, prepared_lsn=self.lsn, source_generation=self.source_generation)
             )
@@ -227,7 +250,7 @@ class ImportActivated(BaseRecord, frozen=True):
             raise StaleEpochError(f"the handoff token is not valid for copy {self.copy}")
 
     def apply(self, state: LedgerState) -> None:
-        state.put_copy(CopyEntry(self.copy, CopyRole.ACTIVE))
+        _replace_entry(state, self.copy, CopyEntry(self.copy, CopyRole.ACTIVE))
 
 
 class ExportStarted(BaseRecord, frozen=True):
@@ -277,7 +300,8 @@ class HandoffCommitted(BaseRecord, frozen=True):
     def apply(self, state: LedgerState) -> None:
         move = self.move
         del state.exports[move.tenant]
-        state.put_copy(CopyEntry(move.source_copy, CopyRole.RETIRED, move=move))
+        retired = CopyEntry(move.source_copy, CopyRole.RETIRED, move=move)
+        _replace_entry(state, move.source_copy, retired)
         state.handoffs[move.tenant] = Handoff(move.epoch, move.target, self.lsn, self.time)
         state.raise_epoch_floor(move.target_copy)
 
@@ -293,7 +317,8 @@ class CopyFenced(HandoffCommitted, frozen=True):
 
     def apply(self, state: LedgerState) -> None:
         move = self.move
-        state.put_copy(CopyEntry(move.source_copy, CopyRole.FENCED, move=move))
+        fenced = CopyEntry(move.source_copy, CopyRole.FENCED, move=move)
+        _replace_entry(state, move.source_copy, fenced)
         state.raise_epoch_floor(move.target_copy)
         if move.epoch > move.source_epoch:
             state.handoffs[move.tenant] = Handoff(move.epoch, move.target)
@@ -380,6 +405,7 @@ class DeferralsEnded(BaseRecord, frozen=True):
 
 class TenantDeleted(DeletionStarted, frozen=True):
     remote_server: tuple[str, int] | None = None  # On a witness: the copy's server and incarnation.
+    tenant_id: str | None = None  # on a witness
 
     def get_deletable_roles(self) -> tuple[CopyRole, ...]:
         return (CopyRole.CREATING, CopyRole.ACTIVE, CopyRole.FENCED)
@@ -387,20 +413,26 @@ class TenantDeleted(DeletionStarted, frozen=True):
     def check(self, state: LedgerState) -> None:
         if not self.remote_server:
             super().check(state)
-        elif state.deleted_epochs.get(self.copy.tenant, 0) >= self.copy.epoch:
+        elif self._build_deletion(state) in state.deletions.get(self.copy.tenant, ()):
             raise AlreadyAppliedError(f"the deletion of copy {self.copy} is recorded")
         elif self.copy in state.copies:
             raise StaleEpochError(f"copy {self.copy} is on this server")
 
     def apply(self, state: LedgerState) -> None:
-        if self.remote_server or state.get_role(self.copy) is CopyRole.ACTIVE:
-            state.deleted_epochs[self.copy.tenant] = self.copy.epoch
-        if self.remote_server:
-            earlier = state.remote_deletions.get(self.copy.tenant, ())
-            others = (d for d in earlier if (d.server, d.incarnation) != self.remote_server)
-            deletion = RemoteDeletion(*self.remote_server, self.copy.epoch)
-            state.remote_deletions[self.copy.tenant] = (*others, deletion)
+        if deletion := self._build_deletion(state):
+            tenant = self.copy.tenant
+            state.deleted_epochs[tenant] = max(deletion.epoch, state.deleted_epochs.get(tenant, 0))
+            deletions = (*state.deletions.get(tenant, ()), deletion)
+            state.deletions[tenant] = deletions[-MAX_DELETIONS_PER_NAME:]
         super().apply(state)
+
+    def _build_deletion(self, state: LedgerState) -> TenantDeletion | None:
+        """Return None if the record deletes only a copy that was not live."""
+        if self.remote_server:
+            return TenantDeletion(*self.remote_server, self.copy.epoch, self.tenant_id)
+        if state.get_role(self.copy) is not CopyRole.ACTIVE:
+            return None
+        return TenantDeletion("", 0, self.copy.epoch, state.copies[self.copy].tenant_id)
 
 
 class DeletionFinished(BaseRecord, frozen=True):
@@ -426,10 +458,10 @@ class CopyRevived(BaseRecord, frozen=True):
         _require_role(state, self.copy, *REVIVABLE_ROLES)
 
     def apply(self, state: LedgerState) -> None:
+        _replace_entry(state, self.copy, CopyEntry(self.revived, CopyRole.ACTIVE))
         state.remove_copy(self.copy)
         state.raise_epoch_floor(self.copy)
         state.handoffs.pop(self.copy.tenant, None)
-        state.put_copy(CopyEntry(self.revived, CopyRole.ACTIVE))
 
 
 class CopyKept(BaseRecord, frozen=True):
@@ -457,7 +489,7 @@ class FloorsPruned(BaseRecord, frozen=True):
                 del state.epoch_floors[tenant]
                 state.handoffs.pop(tenant, None)
                 state.deleted_epochs.pop(tenant, None)
-                state.remote_deletions.pop(tenant, None)
+                state.deletions.pop(tenant, None)
                 state.pruned_epoch = max(state.pruned_epoch, floor)
 
 
@@ -512,6 +544,7 @@ Record = (
     KeyGenerated
     | CatalogAdopted
     | CatalogBootFenced
+    | RosterMerged
     | LimitsSet
     | CreationStarted
     | CreationFinished

@@ -1,10 +1,13 @@
 """The durable state of the move protocol on one server. Only `records` changes it."""
 
-from msgspec import Struct
+from collections.abc import Iterable
+
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from tenantshift.handoff.tokens import compute_token
-from tenantshift.protocol.commands import CopyEntry, RemoteDeletion
+from tenantshift.protocol.commands import CopyEntry
+from tenantshift.protocol.roster import Roster
 from tenantshift.protocol.types import (
     CatalogVersion,
     CopyId,
@@ -13,6 +16,7 @@ from tenantshift.protocol.types import (
     MoveParameters,
     ServerEndpoint,
     ServerLimits,
+    TenantDeletion,
 )
 
 
@@ -45,7 +49,10 @@ class LedgerState(Struct):
     handoffs: dict[str, Handoff] = {}  # by tenant
     epoch_floors: dict[str, int] = {}  # by tenant, oldest first; nothing starts at or below it
     deleted_epochs: dict[str, int] = {}  # by tenant, of its deleted active copy; pruned as floors
-    remote_deletions: dict[str, tuple[RemoteDeletion, ...]] = {}  # by tenant; pruned as floors
+    deletions: dict[str, tuple[TenantDeletion, ...]] = field(
+        default_factory=dict, name="remote_deletions"
+    )
+    """By tenant name: those on this server and those that it witnessed. Pruned as floors."""
     pruned_revision: int = 0  # replaces the pruned floors: no earlier command starts anything
     pruned_epoch: int = 0  # the highest pruned floor
     sealed: bool = False
@@ -57,6 +64,8 @@ class LedgerState(Struct):
     inbound_move_count: int = 0  # total over `copies`
     initialization_id: str = ""  # stored with the first `limits`; earlier releases stored none
     conversion_hook: str | None = None  # that succeeded, or ""; None from earlier releases
+    roster: Roster = {}
+    server_id: str | None = None  # as in the roster; stored with the first one
 
     def get_initialization_id(self) -> str | None:
         """Distinguish two ledgers of one incarnation. None until this one can have a copy."""
@@ -69,6 +78,19 @@ class LedgerState(Struct):
     def get_role(self, copy: CopyId) -> CopyRole | None:
         entry = self.copies.get(copy)
         return entry.role if entry else None
+
+    def find_own_deletion(self, copy: CopyId) -> TenantDeletion | None:
+        """Return the deletion that found `copy` active on this server."""
+        deletions = self.deletions.get(copy.tenant, ())
+        return next((d for d in deletions if not d.server and d.epoch == copy.epoch), None)
+
+    def select_deleted_copies(self, copies: Iterable[CopyId]) -> list[CopyId]:
+        """Return those of `copies` whose deletion this ledger has recorded.
+
+        A revived copy's files can still have the name of its earlier epoch.
+        """
+        kept = {e.copy.tenant for e in self.copies.values() if e.role is not CopyRole.DELETING}
+        return [copy for copy in copies if self.is_fenced(copy) and copy.tenant not in kept]
 
     def find_export(self, move: MoveParameters) -> OpenExport | None:
         export = self.exports.get(move.tenant)

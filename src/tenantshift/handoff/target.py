@@ -49,7 +49,7 @@ class Target:
     async def prepare_import(self, request: PrepareImport) -> int:
         copy, point, primary = request.copy, request.point, self._primary
         record = records.ImportPrepared(
-            copy, point.lsn, request.token_hash, request.source_generation
+            copy, point.lsn, request.token_hash, request.source_generation, request.tenant_id
         )
         # The check must see the previous prepare, because the verification applies changes.
         async with self._prepare_locks.setdefault(copy, asyncio.Lock()):

@@ -19,6 +19,7 @@ from tenantshift.protocol.errors import (
     UnauthorizedError,
 )
 from tenantshift.protocol.network import ReplyT, Request
+from tenantshift.protocol.roster import Roster
 from tenantshift.protocol.types import (
     CatalogVersion,
     CopyId,
@@ -27,6 +28,7 @@ from tenantshift.protocol.types import (
     InitialCopySpec,
     MoveParameters,
     ServerLimits,
+    TenantDeletion,
     TenantUsage,
     UsageReport,
 )
@@ -68,7 +70,7 @@ class CopyStatus(Struct, frozen=True):
     report: UsageReport
     is_deferred: bool = False  # as in `CopyEntry`
     last_handoff: tuple[int, float] | None = None  # the tenant's from this server: epoch and time
-    is_deleted: bool = False  # `DeleteTenant` found the copy active
+    deletion: TenantDeletion | None = None  # if `DeleteTenant` found the copy active
 
 
 class ExportState(StrEnum):
@@ -125,6 +127,7 @@ class PrepareImport(ServerRequest[int], frozen=True):
     point: FreezePoint
     token_hash: bytes
     source_generation: int = 0
+    tenant_id: str = ""  # of the source's copy
 
 
 class ActivateImport(ServerRequest[CopyStatus], frozen=True):
@@ -198,10 +201,16 @@ class KeepCopy(Command[None], frozen=True):
 
 
 class WitnessChange(Command[None], frozen=True):
-    """Store `catalog`, and that another server has deleted its tenant's live `deleted_copy`."""
+    """Store `catalog`, and another server's `deletion` of the named tenant."""
 
-    deleted_copy: CopyId | None
-    deleting_server: tuple[str, int] | None = None  # its name and incarnation
+    deletion: tuple[str, TenantDeletion] | None = None
+
+
+class MergeRoster(ServerRequest[None], frozen=True):
+    """Add `roster` to the server's replica. Any catalog may send it."""
+
+    roster: Roster
+    server_id: str | None  # of the recipient, whose ledger keeps the first one
 
 
 class SetSuspended(Command[None], frozen=True):
@@ -290,6 +299,8 @@ class CopyEntry(Struct, frozen=True, omit_defaults=True):
     keep_data: bool = False  # DELETING only
     is_deferred: bool = False  # DELETING only: left to a conversion, unless the server is unsealed
     is_kept: bool = False  # only an operator deletes it: a later copy may be another tenant's
+    tenant_id: str = ""
+    """Random, and equal in all complete copies of a tenant. Earlier releases stored none."""
 
 
 class DiskScan(Struct, frozen=True):
@@ -299,14 +310,6 @@ class DiskScan(Struct, frozen=True):
     file_count: int
     copies: list[CopyId]
     problems: list[str]  # unexpected entries, missing files, leaked replication slots
-
-
-class RemoteDeletion(Struct, frozen=True, array_like=True):
-    """The last epoch at which one incarnation of another server deleted a tenant."""
-
-    server: str
-    incarnation: int
-    epoch: int
 
 
 class ServerInventory(Struct, frozen=True):
@@ -323,7 +326,9 @@ class ServerInventory(Struct, frozen=True):
     disks: list[DiskScan]
     pruned_epoch: int = 0  # no tenant's floor was higher when it was pruned
     deleted_epochs: dict[str, int] = {}  # by tenant, the epoch at which it was deleted
-    remote_deletions: dict[str, tuple[RemoteDeletion, ...]] = {}  # as in `LedgerState`
+    deletions: dict[str, tuple[TenantDeletion, ...]] = {}  # as in `LedgerState`
+    roster: Roster = {}
+    server_id: str | None = None
 
 
 class GetInventory(ServerRequest[ServerInventory], frozen=True):

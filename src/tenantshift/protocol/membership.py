@@ -18,6 +18,10 @@ from tenantshift.protocol.types import (
 )
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
+REPLACED_CATALOG_ADVICE = (
+    "If it follows a later catalog, stop this server's members, start the catalog with its latest "
+    "disk or an empty one, then start them"
+)
 _INTERVAL_SECONDS_PER_MEMBER = 0.001
 _STANDBY_INTERVAL_SECONDS_PER_MEMBER = 0.018
 _MAX_STANDBY_INTERVAL_SECONDS = 9.0
@@ -79,41 +83,15 @@ class ServerAssignment(Struct, frozen=True, kw_only=True):
     labels: dict[str, str]
     limits: ServerLimits
     configuration: ReplicaConfiguration
-    erasable_incarnation: int = 0
-    """The last incarnation that ended without tenants."""
     catalog: CatalogVersion | None = None
     """The version of the server's record. None while it is unconfirmed after a catalog restart."""
-    server_count: int = 0  # of the region; tells an emptied catalog that it lacks a server
-    server_digest: int = 0  # of the names that `server_count` counts, or 0 if they are unknown
-    erasure_identity: str | None = None  # of the catalog that ended `erasable_incarnation`
-    kept_incarnation: int = 0
-    """The last one before `erasable_incarnation` that may have ended with tenants."""
-    first_identity: str | None = None
-    """Of the first catalog that confirmed the server. Unlike `catalog`, it outlasts a recovery."""
+    server_count: int = 0  # of the region, which determines the heartbeat interval
+    server_id: str | None = field(default=None, name="first_identity")  # see `ServerRecord`
 
-    def may_erase(self, incarnation: int) -> bool:
-        """Whether a member may erase its directory of `incarnation`, although that has tenants.
-
-        A sole member has initialized its disk before its promotion, so it now has a backup.
-        """
-        is_backup = len(self.members) == 1 and self.configuration.primary is not None
-        return self.kept_incarnation < incarnation <= self.erasable_incarnation and not is_backup
-
-    def refuse_later_catalog(self, stored: "ServerAssignment | None") -> None:
-        """Raise if the disk of `stored` follows a catalog that was created after its end.
-
-        That catalog has used the incarnation's number again. Identities sort by creation time,
-        but a clock can step back, so another `first_identity` counts too.
-        """
-        if not (stored and stored.catalog and stored.incarnation <= self.erasable_incarnation):
-            return
-        is_later = self.erasure_identity and stored.catalog.identity > self.erasure_identity
-        if is_later or stored.first_identity not in (None, self.first_identity):
-            raise RefusedError(
-                f"this catalog ended incarnation={stored.incarnation}, but this disk "
-                f"has tenants of a later catalog, {stored.catalog.identity}. Stop this server's "
-                "members, start the catalog with its latest disk or an empty one, then start them"
-            )
+    def is_successor_of(self, stored: "ServerAssignment") -> bool:
+        """Whether this is a later incarnation of the server of `stored`, and not of a namesake."""
+        is_same_server = self.server_id is not None and self.server_id == stored.server_id
+        return is_same_server and self.incarnation > stored.incarnation
 
 
 class AssignmentReply(Struct, frozen=True):

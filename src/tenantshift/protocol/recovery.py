@@ -37,6 +37,7 @@ class TenantBackup(Input, frozen=True, kw_only=True, omit_defaults=True):
     pinned: bool = False
     selector: Labels = field(default_factory=dict)
     pin_expires_at: Timestamp | None = None
+    deleted_tenant_id: Annotated[str, Meta(max_length=64)] | None = None  # deleted at `epoch`
 
 
 class BackupQuery(Input, frozen=True, kw_only=True):

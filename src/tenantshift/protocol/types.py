@@ -56,6 +56,23 @@ class CopyId(Struct, frozen=True, order=True, array_like=True, gc=False):
         return f"{self.tenant}.{self.epoch}"
 
 
+class TenantDeletion(Struct, frozen=True, array_like=True, gc=False):
+    """The deletion or release of a tenant, whose live copy had `epoch`."""
+
+    server: str  # "" in the ledger of the server that had that copy
+    incarnation: int
+    epoch: int
+    tenant_id: str | None = None  # None in a record of an earlier release
+
+    def covers(self, tenant_id: str, epoch: int, server: str, incarnation: int) -> bool:
+        """Whether a copy with the tenant's name was that tenant's, and not a namesake's.
+
+        Epochs can recur after a catalog has forgotten servers, but not in one server's ledger.
+        """
+        is_same_ledger = (server, incarnation) == (self.server, self.incarnation)
+        return epoch <= self.epoch and (tenant_id == self.tenant_id or is_same_ledger)
+
+
 class Footprint(Struct, frozen=True, array_like=True, gc=False):
     """Disk resources. `file_count` counts inodes, so it includes a copy's directory."""
 
@@ -211,6 +228,7 @@ class InitialCopySpec(Struct, frozen=True, kw_only=True):
 
     copy: CopyId
     footprint: Footprint  # the reservation
+    tenant_id: str = ""  # see `CopyEntry`
     seed_file_count: int = 0  # tables of generated rows
     seed_size_bytes: int = 0
     adopted_database: str | None = None  # PostgreSQL: take over this database instead

@@ -46,6 +46,8 @@ def merge_assignment(
         and received.catalog.identity == known.catalog.identity
         and received.catalog.revision < known.catalog.revision
     )
+    server_id = (known.server_id if is_stale else None) or received.server_id or known.server_id
+    known, received = replace(known, server_id=server_id), replace(received, server_id=server_id)
     configuration = max(received.configuration, known.configuration, key=lambda c: c.order)
     if is_stale:
         server_count = max(known.server_count, received.server_count)

@@ -15,8 +15,8 @@ from tenantshift.protocol.errors import UnsupportedVersionError
 from tenantshift.protocol.membership import EMPTY_ORDER, ConfigurationOrder
 from tenantshift.protocol.types import LogPosition
 
-FORMAT_VERSION = 2
-"""Version 2 added duplicate frames, LSN steps and revocations. A reader of version 1 skips them."""
+FORMAT_VERSION = 3
+"""Version 2 added duplicate frames, LSN steps and revocations, and version 3 roster records."""
 
 OLDEST_FORMAT_VERSION = 1
 HEADER_BYTES = 4096

@@ -1,6 +1,7 @@
 """The subscriber's side of the route feed."""
 
 import asyncio
+import contextlib
 from collections.abc import AsyncIterator
 
 import structlog
@@ -13,6 +14,7 @@ from tenantshift.router.orchestrators import OrchestratorClient
 
 POLL_WAIT_SECONDS = 3.0
 REPLY_TIMEOUT_SECONDS = 2.0
+POSITION_REPORT_INTERVAL_SECONDS = 1.0
 RETRY_DELAY_SECONDS = 0.5
 
 _Positions = dict[str, tuple[int, LogPosition]]
@@ -51,7 +53,7 @@ async def follow_feed(
             # If that orchestrator restarts, the others must not have only an overdue report.
             async with asyncio.TaskGroup() as tasks:
                 task = tasks.create_task(orchestrators.notify_others(report, REPLY_TIMEOUT_SECONDS))
-                await asyncio.sleep(refresh_interval_seconds)
+                await _report_positions(orchestrators, report, positions, refresh_interval_seconds)
                 task.cancel()
 
 
@@ -63,6 +65,18 @@ async def list_routes(
     while (page := await orchestrators.call(request, REPLY_TIMEOUT_SECONDS)).routes:
         yield page
         request = replace(request, after_tenant=page.routes[-1].tenant)
+
+
+async def _report_positions(
+    orchestrators: OrchestratorClient, report: PollRoutes, positions: _Positions, seconds: float
+) -> None:
+    """Return after `seconds`. An old disk would be promoted if `positions` waited that long."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(seconds):
+            while True:
+                await asyncio.sleep(POSITION_REPORT_INTERVAL_SECONDS)
+                if positions:
+                    await _poll_until_answered(orchestrators, report, positions)
 
 
 async def _poll_until_answered(

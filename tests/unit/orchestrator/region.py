@@ -8,11 +8,13 @@ import functools
 import inspect
 import operator
 
+import pytest
 from msgspec.structs import replace
 
 from tenantshift.catalog.admission import MoveRequest
 from tenantshift.orchestrator.workflows.moves import start_move
 from tenantshift.protocol import admin
+from tenantshift.protocol.errors import OutcomeUnknownError
 from tenantshift.protocol.types import Footprint
 from tests.simulation.fleet import Fleet
 
@@ -72,6 +74,10 @@ class Region:
         page = await self.wait_for("tenants.list_tenants", admin.TenantQuery())
         return {tenant.name: (tenant.server, tenant.epoch) for tenant in page.items}
 
+    async def delete_without_witness(self, name):
+        with pytest.raises(OutcomeUnknownError, match="no server has witnessed"):
+            await self.call("tenants.delete_tenant", name)
+
     async def create_tenant(self, name, **fields):
         return await self.call("tenants.create_tenants", [admin.TenantSpec(name=name, **fields)])
 
@@ -126,7 +132,7 @@ class Region:
         await reached
         return move
 
-    async def wait_for_recovery(self):
+    async def wait_for_recovery(self, forget_absent_servers=False):
         """Wait until the catalog has been rebuilt, and resume the moves that this paused."""
 
         async def check_paused():
@@ -134,7 +140,8 @@ class Region:
             assert view.moves_paused_reason and not view.recovery_reason, view
 
         await self.fleet.wait_until_passing(check_paused)
-        await self.wait_for("region_admin.update_region", admin.RegionUpdate(moves_paused=False))
+        update = admin.RegionUpdate(moves_paused=False, forget_absent_servers=forget_absent_servers)
+        await self.wait_for("region_admin.update_region", update)
 
     async def wait_until_consistent(self):
         await self.wait_for("moves.list_moves", admin.MoveQuery(), items=[])

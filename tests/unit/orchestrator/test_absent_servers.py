@@ -3,19 +3,16 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from tenantshift.orchestrator.recovery import backup
+from tenantshift.orchestrator.recovery.reconstruction import Reconstruction
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.recovery import ServerBackup
-from tests.simulation.checker import ViolationError
 from tests.unit.orchestrator.region import simulate
+from tests.unit.orchestrator.test_old_disks import replace_disk
 from tests.unit.orchestrator.test_recovery import declare_lost
-
-COUNTS_WRONG_SERVER = pytest.mark.xfail(
-    reason="recovered-3", strict=True, raises=pytest.fail.Exception
-)
-HAS_NO_MATCHING_DIGEST = pytest.mark.xfail(reason="recovered-3", strict=True, raises=ViolationError)
 
 
 async def restore_backup(region, page):
@@ -82,7 +79,7 @@ async def test_lost_server_is_not_counted_for_an_unknown_server(region):
     await region.write_value()
 
 
-@pytest.mark.parametrize("is_added_first", [False, pytest.param(True, marks=COUNTS_WRONG_SERVER)])
+@pytest.mark.parametrize("is_added_first", [False, True])
 @simulate
 async def test_added_server_is_not_counted_for_an_unknown_server(region, is_added_first):
     await region.call("tenants.delete_tenant", "t1")
@@ -113,54 +110,65 @@ async def test_removal_before_the_resume_keeps_the_catalog_complete(region):
     await region.wait_for_recovery()
 
 
-@pytest.mark.parametrize("is_db_0_down", [False, True])
+@pytest.mark.parametrize("down_servers", [[], ["db-0"], ["db-0", "db-1"]])
 @simulate
-async def test_server_that_was_removed_before_the_catalog_loss(region, is_db_0_down):
-    """A server that is down during the removal stores the earlier count."""
+async def test_server_that_was_removed_before_the_catalog_loss(region, down_servers):
+    """The roster of a server that is down during the removal still has the removed one."""
     await region.call("tenants.delete_tenant", "t2")
     page = await region.call_with_core(backup.read_backup_page, None)
     await asyncio.sleep(5)
-    if is_db_0_down:
-        region.kill("db-0")
+    for name in down_servers:
+        region.kill(name)
     await region.wait_for("servers.remove_server", "db-2")
     await lose_catalog(region, "db-2")
-
-    if is_db_0_down:
+    if len(down_servers) == 2:
         await check_catalog_incomplete(region)
         await restore_backup(region, page)
         await declare_lost(region, "db-2")
-
     await asyncio.sleep(20)
     await region.write_value()
     await region.wait_for_recovery()
 
 
-@COUNTS_WRONG_SERVER
+@pytest.mark.parametrize("is_restored", [False, True])
 @simulate
-async def test_empty_namesake_is_not_counted_for_an_absent_server(region):
+async def test_empty_namesake_is_not_counted_for_an_absent_server(region, is_restored):
+    await region.move_tenant("t2", "db-2", "db-1")
+    page = await region.call_with_core(backup.read_backup_page, None)
+    await region.move_tenant("t2", "db-1", "db-2")
+    await region.write_value("t2")
     await lose_catalog(region, "db-2")
-    region.get_nodes("db-2")[0].replace_disk(None)
-
-    await region.call("servers.add_server", region.fleet.servers[2])
+    (node,) = region.get_nodes("db-2")
+    snapshot = node.snapshot_disk()
+    node.replace_disk(None)
+    if is_restored:
+        await restore_backup(region, page)
+    else:
+        await region.call("servers.add_server", region.fleet.servers[2])
     region.start("db-2")
-
+    await region.wait_for_server("db-2", healthy=True)
     await check_catalog_incomplete(region)
 
+    replace_disk(region, "db-2", snapshot)
+    await region.check_value("t2")
+    await region.wait_for_recovery()
 
-@HAS_NO_MATCHING_DIGEST
+
 @simulate
-async def test_removal_that_a_server_missed_needs_no_backup(region):
-    await region.call("tenants.delete_tenant", "t2")
-    await asyncio.sleep(5)
-    region.kill("db-0")
-    await region.wait_for("servers.remove_server", "db-2")
-
+async def test_servers_of_an_earlier_release_are_counted(region, monkeypatch):
+    """Their ledgers have no roster, and their assignments only the number of servers."""
+    add_inventory = Reconstruction.add_inventory
+    monkeypatch.setattr(
+        Reconstruction,
+        "add_inventory",
+        lambda rebuilt, name, found: add_inventory(rebuilt, name, replace(found, roster={})),
+    )
     await lose_catalog(region, "db-2")
-
+    await check_catalog_incomplete(region)
+    region.start("db-2")
     await region.write_value()
 
 
-@HAS_NO_MATCHING_DIGEST
 @simulate
 async def test_declared_loss_completes_a_catalog_that_was_lost_twice(region):
     page = await region.call_with_core(backup.read_backup_page, None)

@@ -7,7 +7,6 @@ import pytest
 from tenantshift.orchestrator.consistency.live_copy import fetch_copy_status
 from tenantshift.orchestrator.recovery.lost_server import declare_server_lost
 from tenantshift.orchestrator.workflows import retired_copy
-from tenantshift.protocol.admin import ServerSpec
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.recovery import LossDeclaration
 from tests.unit.orchestrator.region import simulate
@@ -39,10 +38,14 @@ async def test_last_copy_survives_declared_loss_and_server_removal(region, monke
 
 @simulate
 async def test_catalog_from_before_server_addition_denies_no_tenant(region):
+    await region.call("tenants.delete_tenant", "t2")
+    await region.wait_for("servers.remove_server", "db-2")
     snapshot = region.fleet.catalog.snapshot_disk()
-    await region.call("servers.add_server", ServerSpec(name="db-9", replica_count=1))
-    await asyncio.sleep(5)
+    await region.call("servers.add_server", region.fleet.servers[2])
+    await region.wait_for_server("db-2", healthy=True, incarnation=2)
+    await region.create_tenant("later", server="db-2")
+    region.kill("db-2")
     region.restart_catalog(snapshot)
     await asyncio.sleep(60)
-    with pytest.raises(UnavailableError, match="3 of 4"):
-        await region.call("tenants.get_tenant", "unknown")
+    with pytest.raises(UnavailableError, match="2 of 3 servers; start db-2"):
+        await region.call("tenants.get_tenant", "later")

@@ -291,7 +291,7 @@ async def lose_source_and_catalog_after_handoff(region):
     region.restart_catalog(None)
     region.start("")
     await region.wait_for("servers.add_server", region.fleet.servers[0])
-    await region.wait_for_recovery()
+    await region.wait_for_recovery(forget_absent_servers=True)  # The disk of db-0 is lost.
     await asyncio.sleep(10)
 
 

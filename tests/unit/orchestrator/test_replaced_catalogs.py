@@ -37,19 +37,19 @@ def withhold_identity_after_clock_step(monkeypatch):
 
 
 def run_members_of_earlier_release(monkeypatch):
-    """They store no `first_identity`."""
+    """They store no `server_id`."""
     store_assignment = Member._store_assignment
     monkeypatch.setattr(
         Member,
         "_store_assignment",
-        lambda member, stored: store_assignment(member, replace(stored, first_identity=None)),
+        lambda member, stored: store_assignment(member, replace(stored, server_id=None)),
     )
 
 
 def remove_identities(transaction):
     """As in a record of an earlier release."""
     server = transaction.get(SERVERS["db-1"])
-    transaction.put(SERVERS["db-1"], replace(server, erasure_identity=None, first_identity=None))
+    transaction.put(SERVERS["db-1"], replace(server, server_id=None))
 
 
 @pytest.mark.parametrize(
@@ -64,13 +64,7 @@ def remove_identities(transaction):
         (3, 0, withhold_identity_after_clock_step, False),
         (1, 3, None, True),
         (3, 0, None, True),
-        pytest.param(
-            1,
-            3,
-            run_members_of_earlier_release,
-            True,
-            marks=pytest.mark.xfail(reason="sequence-2", strict=True),
-        ),
+        (1, 3, run_members_of_earlier_release, True),
     ],
 )
 @simulate
@@ -92,7 +86,8 @@ async def test_replaced_catalog_erases_no_tenant_of_its_successor(
     region.restart_catalog(None)
     region.start("db-1", "orchestrator")
     await region.wait_for("servers.add_server", region.fleet.servers[1])
-    await region.wait_for_recovery()
+    await asyncio.sleep(10)
+    await region.wait_for_recovery(forget_absent_servers=True)  # The earlier disks are gone.
     await region.wait_for_server("db-1", healthy=True, incarnation=1)
     await region.create_tenant("later", server="db-1")
     await region.fleet.call_rows(lambda rows: rows.put_row("later", "table", b"key", b"value"))

@@ -90,6 +90,7 @@ async def test_report_to_any_orchestrator_prevents_the_promotion(
     region, witness_index, delay_seconds
 ):
     witness, other = (region.fleet.app_servers[i] for i in (witness_index, 1 - witness_index))
+    await asyncio.sleep(10)  # The router without a feed is between two refreshes.
     snapshot = await write_unobserved(region)
     other.kill()
     witness.process.pause()

@@ -4,8 +4,10 @@ import asyncio
 import operator
 
 import pytest
+from msgspec.structs import replace
 
 from tenantshift.orchestrator.recovery import backup
+from tenantshift.orchestrator.recovery.reconstruction import Reconstruction
 from tenantshift.orchestrator.recovery.unexpected_copies import revive_unexpected_copy
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import OutcomeUnknownError
@@ -122,10 +124,22 @@ async def test_change_that_the_catalog_has_lost_is_not_acknowledged(region):
 
 
 @simulate
-async def test_change_succeeds_while_no_server_answers(region):
-    for node in region.get_nodes("db-"):
-        node.process.pause()
-    await send_request(region, "region_admin.update_region", admin.RegionUpdate(moves_paused=True))
+async def test_unwitnessed_change_takes_effect_and_has_an_unknown_outcome(region):
+    """history-10: a rollback of the catalog could undo it unnoticed."""
+    await asyncio.sleep(3)
+    snapshot = region.fleet.catalog.snapshot_disk()
+    pause = ("region_admin.update_region", admin.RegionUpdate(moves_paused=True))
+    region.kill("db-")
+    with pytest.raises(OutcomeUnknownError, match="no server has witnessed"):
+        await send_request(region, *pause)
+    assert (await region.call("region_admin.get_region")).moves_paused_reason
+
+    region.start("db-1")
+    await region.fleet.wait_until_passing(lambda: send_request(region, *pause))
+    region.kill("orchestrator")
+    region.restart_catalog(snapshot)
+    region.start("orchestrator", "db-")
+    await region.wait_for_recovery()
 
 
 @simulate
@@ -191,45 +205,64 @@ async def test_deletion_after_a_move_does_not_remove_a_later_namesake(region):
     assert (await region.list_routes()).get("acme") == ("db-0", 1)
 
 
-@pytest.mark.xfail(reason="history-10", strict=True, raises=AssertionError)
 @simulate
-async def test_pause_without_a_witness_outlasts_a_catalog_rollback(region):
-    await asyncio.sleep(3)
-    snapshot = region.fleet.catalog.snapshot_disk()
-    region.kill("db-")
-    await send_request(region, "region_admin.update_region", admin.RegionUpdate(moves_paused=True))
-    region.kill("orchestrator")
-    region.restart_catalog(snapshot)
-    region.start("orchestrator", "db-")
-    await asyncio.sleep(30)
-    assert (await region.wait_for("region_admin.get_region")).moves_paused_reason
-
-
-@pytest.mark.xfail(reason="recovery-2", strict=True, raises=AssertionError)
-@simulate
-async def test_deletion_without_a_witness_outlasts_an_old_catalog_and_an_old_disk(region):
+async def test_unwitnessed_deletion_is_stored_once_another_server_answers(region):
+    """recovery-2."""
     await asyncio.sleep(3)
     catalog_snapshot = region.fleet.catalog.snapshot_disk()
     snapshot = region.get_nodes("db-0")[0].snapshot_disk()
     region.kill("db-1", "db-2")
-    await region.call("tenants.delete_tenant", "t3")
+    for _ in range(2):
+        await region.delete_without_witness("t3")
+    region.start("db-1", "db-2")
+    await region.wait_for("tenants.delete_tenant", "t3")
     region.kill("orchestrator")
     region.restart_catalog(catalog_snapshot)
     replace_disk(region, "db-0", snapshot)
-    region.start("orchestrator", "db-1", "db-2")
+    region.start("orchestrator")
     await asyncio.sleep(30)
     assert "t3" not in await region.list_routes()
 
 
-@pytest.mark.xfail(reason="journal 39", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("evidence", ["witness", "backup", "none"])
+@simulate
+async def test_deleted_tenant_does_not_return_with_a_disk_from_before_its_move(
+    region, evidence, monkeypatch
+):
+    """tools-6. A release leaves the same records. The case "none" shows that they are needed."""
+    await asyncio.sleep(3)
+    snapshot = region.get_nodes("db-0")[0].snapshot_disk()
+    await region.move_tenant()
+    await region.call("tenants.delete_tenant", "t0")
+    page = await region.call_with_core(backup.read_backup_page, None)
+    if evidence != "witness":  # As if the servers had pruned the deletion.
+        add_inventory = Reconstruction.add_inventory
+        monkeypatch.setattr(
+            Reconstruction,
+            "add_inventory",
+            lambda rebuilt, name, found: add_inventory(rebuilt, name, replace(found, deletions={})),
+        )
+    region.kill("db-0")
+    region.restart_catalog(None)
+    await asyncio.sleep(30)
+    if evidence == "backup":
+        await restore_backup(region, page)
+    replace_disk(region, "db-0", snapshot)
+    await asyncio.sleep(30)
+    assert ("t0" in await region.list_routes()) == (evidence == "none")
+    if evidence != "none":
+        await wait_for_problems(region, ("kept_copy", "t0"))
+
+
 @simulate
 async def test_retired_copy_does_not_block_a_drain_after_a_deletion_without_a_witness(region):
     await region.call("tenants.delete_tenant", "t1")  # The rebuild will have no target for it.
     await region.kill_during_move("server.after_import_activated", "db-0", "db-2")
     await region.wait_for_tenant("t0", server="db-1")
-    await region.call("tenants.delete_tenant", "t0")
+    await region.delete_without_witness("t0")
     await region.call("operations.submit_operation", "rebuild", admin.RebuildSpec(servers=["db-1"]))
     await region.wait_for_server("db-1", healthy=True, incarnation=2, state="active")
+    await region.wait_for("tenants.delete_tenant", "t0")  # The new incarnation is the witness.
     region.restart_catalog(None)
     region.start("db-0", "db-2")
     await region.wait_for_recovery()

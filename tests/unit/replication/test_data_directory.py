@@ -1,5 +1,6 @@
-"""A member serves only its own data, and erases only what the catalog has released."""
+"""A member serves only its own data, and erases only what its own ledger has released."""
 
+import tarfile
 from random import Random
 
 import pytest
@@ -7,8 +8,11 @@ from msgspec.structs import replace
 
 from tenantshift.dbserver.data_directory import DataDirectory, ForeignDataError
 from tenantshift.dbserver.os_disk import OsDisk
+from tenantshift.handoff.state import LedgerState
+from tenantshift.protocol.commands import CopyEntry
+from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import ReplicaConfiguration, ServerAssignment
-from tenantshift.protocol.types import CatalogVersion, DriverName, ServerLimits
+from tenantshift.protocol.types import CatalogVersion, CopyId, CopyRole, DriverName, ServerLimits
 from tenantshift.replication import wal_format
 from tenantshift.replication.control_plane import merge_assignment
 from tenantshift.replication.wal import DamagedWalError
@@ -22,6 +26,7 @@ ASSIGNMENT = ServerAssignment(
     limits=ServerLimits(),
     configuration=ReplicaConfiguration(("db-0",)),
     catalog=CatalogVersion("catalog", 5),
+    server_id="server-1",
 )
 
 
@@ -56,11 +61,36 @@ async def test_header_of_version_1_is_upgraded_in_place(tmp_path, copy_path, mon
     assert (tmp_path / "wal").read_bytes() == expected
 
 
-async def test_rebuild_erases_the_released_incarnation(tmp_path, copy_path):
+@pytest.mark.parametrize("is_deleted", [False, True])
+async def test_next_incarnation_archives_each_copy_that_the_ledger_has_not_deleted(
+    tmp_path, copy_path, is_deleted
+):
+    rows = Random(0).randbytes(5_000_001)
+    (copy_path / "table").write_bytes(rows)
+    copy, ledger = CopyId("acme", 1), LedgerState()
+    ledger.put_copy(CopyEntry(copy, CopyRole.DELETING if is_deleted else CopyRole.RETIRED))
+    ledger.raise_epoch_floor(copy)
     directory = open_directory(tmp_path)
-    await directory.prepare_incarnation(replace(ASSIGNMENT, incarnation=2, erasable_incarnation=1))
+
+    await directory.delete_released_copies(ledger)
+    await directory.prepare_incarnation(replace(ASSIGNMENT, incarnation=2))
+
     assert directory.read_assignment() is None
     assert not copy_path.exists()
+    archives = list(tmp_path.glob("set-aside-*"))
+    assert len(archives) == (not is_deleted)
+    for path in archives:
+        with tarfile.open(path) as archive:
+            assert archive.extractfile("tenants/acme.1/table").read() == rows
+            assert {"wal", "assignment"} < set(archive.getnames())
+
+
+async def test_third_archive_is_refused_because_of_the_file_budget(tmp_path, copy_path):
+    for number in (1, 2):
+        (tmp_path / f"set-aside-{number}-incarnation-0.tar").touch()
+    with pytest.raises(RefusedError, match="move or delete set-aside-1"):
+        await open_directory(tmp_path).prepare_incarnation(replace(ASSIGNMENT, incarnation=2))
+    assert copy_path.exists()
 
 
 @pytest.mark.parametrize(
@@ -78,7 +108,7 @@ async def test_other_data_is_left_alone(
 ):
     for name in removed_files:
         (tmp_path / name).unlink()
-    assignment = replace(ASSIGNMENT, incarnation=incarnation)
+    assignment = replace(ASSIGNMENT, incarnation=incarnation, server_id="namesake")
     with pytest.raises(error_type):
         await open_directory(tmp_path, member).prepare_incarnation(assignment)
     assert copy_path.exists()

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import CAPACITIES, REGION, REMOVED_SERVERS, SERVERS
+from tenantshift.catalog.keys import CAPACITIES, REGION, REMOVED_SERVERS, ROSTER, SERVERS
 from tenantshift.catalog.records import CapacityRecord, RegionRecord, ServerRecord
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.consistency.detection import adopt_assignment
@@ -42,6 +42,7 @@ def create_transaction(members=MEMBERS, placement_count=1, **capacity_fields):
         REGION: RegionRecord(identity="catalog"),
         SERVERS["db"]: server,
         REMOVED_SERVERS["db"]: None,
+        ROSTER["db"]: None,
         CAPACITIES["db"]: CapacityRecord(placement_count=placement_count, **capacity_fields),
     }
     return RecordTransaction(records, "boot", 0.0)
@@ -128,21 +129,21 @@ def test_two_empty_members_cannot_outvote_the_member_with_the_data():
 def test_old_disk_without_tenants_starts_the_next_incarnation():
     transaction = create_transaction(MEMBERS[:1], placement_count=0, has_had_copies=True)
     server, refusal = request_promotion(transaction, log_end=LogPosition(1, 1))
-    assert (refusal, server.incarnation, server.erasable_incarnation) == (None, 2, 1)
+    assert (refusal, server.incarnation) == (None, 2)
 
 
-def test_old_disk_is_not_erased_if_this_catalog_never_knew_its_copies():
+def test_old_disk_is_not_set_aside_if_this_catalog_never_knew_its_copies():
     """recovery-8."""
     transaction = create_transaction(MEMBERS[:1], placement_count=0)
     server, refusal = request_promotion(transaction, log_end=LogPosition(1, 1))
-    assert (refusal, server.incarnation, server.erasable_incarnation) == (None, 1, 0)
+    assert (refusal, server.incarnation) == (None, 1)
 
 
-def test_empty_disk_and_unconfirmed_catalog_do_not_allow_erasing_the_real_disk():
+def test_empty_disk_of_a_server_without_tenants_starts_the_next_incarnation():
     transaction = create_transaction(MEMBERS[:1], placement_count=0)
     transaction.boot_id = "restored from an old backup"
     server, refusal = request_promotion(transaction, log_end=EMPTY_LOG_POSITION)
-    assert (refusal, server.incarnation, server.erasable_incarnation) == (None, 2, 0)
+    assert (refusal, server.incarnation) == (None, 2)
 
 
 def test_configuration_of_the_same_version_is_not_taken_over():

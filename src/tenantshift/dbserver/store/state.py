@@ -18,7 +18,7 @@ from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import EMPTY_LOG_POSITION, CopyId, Footprint, LogPosition
 
 SERVER_FOOTPRINT = Footprint(file_count=8)
-"""The WAL, the checkpoint, the identity, their replacements and the tenants' directory."""
+"""The WAL, the checkpoint, the identity, their replacements, `tenants` and two archives."""
 
 _SNAPSHOT_GENERATION_COUNT = 64
 _FLUSH_FAILURE_SECONDS = 2.0

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import FINISHED_MOVES, REGION
+from tenantshift.catalog.keys import FINISHED_MOVES, REGION, ROSTER
 from tenantshift.catalog.records import MoveRecord
 from tenantshift.catalog.servers import check_not_recovering, read_region
 from tenantshift.catalog.transaction import RecordTransaction
@@ -14,6 +14,7 @@ from tenantshift.orchestrator.consistency.audit import run_audit
 from tenantshift.orchestrator.consistency.witnesses import advance_witness_versions
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.windows import list_region_windows, write_region_windows
+from tenantshift.orchestrator.membership.roster import forget_servers, publish_roster_entries
 from tenantshift.orchestrator.routing.service import RoutingService
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import RefusedError
@@ -48,6 +49,8 @@ class RegionAdmin:
 
     async def update_region(self, update: admin.RegionUpdate) -> admin.RegionView:
         reason = (update.reason or "an operator paused them") if update.moves_paused else None
+        await self._core.catalog.synchronize_mirror()
+        absent_ids = self._core.fleet.list_absent_servers()
 
         def write_pause(transaction: RecordTransaction) -> None:
             region = check_not_recovering(read_region(transaction))
@@ -55,16 +58,12 @@ class RegionAdmin:
                 absence = self._core.fleet.describe_absent_servers(region)
                 if absence and not update.forget_absent_servers:
                     raise RefusedError(absence)
-                region = replace(
-                    region,
-                    expected_server_count=0,
-                    expected_server_sets=(),
-                    removed_server_names=(),
-                    added_server_names=(),
-                )
+                forget_servers(transaction, absent_ids)
+                region = replace(region, expected_server_count=0)
             transaction.put(REGION, replace(region, moves_paused_reason=reason))
 
-        await self._core.catalog.transact([REGION], write_pause)
+        await self._core.catalog.transact([REGION, *(ROSTER[n] for n in absent_ids)], write_pause)
+        await publish_roster_entries(self._core, absent_ids)
         await advance_witness_versions(self._core)
         return await self.get_region()
 

@@ -6,7 +6,7 @@ import itertools
 from collections.abc import Callable
 from functools import partial
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from tenantshift.catalog import server_lifecycle
 from tenantshift.catalog.keys import REMOVED_SERVERS
@@ -75,9 +75,8 @@ class ServerAdmin:
 
     async def add_server(self, spec: admin.ServerSpec) -> admin.ServerView:
         witnesses = self._fleet.list_witnesses()
-        add = partial(
-            server_lifecycle.add_server, server=build_server_record(spec), witnesses=witnesses
-        )
+        server = replace(build_server_record(spec), server_id=self._core.generate_id("server"))
+        add = partial(server_lifecycle.add_server, server=server, witnesses=witnesses)
         keys = [*get_server_keys(spec.name, *witnesses), REMOVED_SERVERS[spec.name]]
         await self._core.catalog.transact(keys, add)
         return self._build_view(spec.name)

@@ -25,6 +25,7 @@ from tenantshift.orchestrator.admin.lost_names import wait_for_dropped_routes
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
 from tenantshift.orchestrator.admin.tenant_views import build_tenant_views, list_live_copies
 from tenantshift.orchestrator.consistency.live_copy import confirm_live_copy
+from tenantshift.orchestrator.consistency.witnesses import check_deletion_witnessed
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.workflows.moves import cancel_move
 from tenantshift.protocol import admin
@@ -157,6 +158,7 @@ class TenantAdmin:
             placement = await self._read_placement(name)
         if placement.is_released:
             raise RefusedError(f"tenant {name} was released, so its database still exists")
+        await check_deletion_witnessed(self._core, CopyId(name, placement.epoch))
 
     async def release_tenant(self, copy: CopyId, epoch: int) -> None:
         """Remove the tenant whose live copy is `copy`, and keep its database.
@@ -181,6 +183,7 @@ class TenantAdmin:
             )
         if not placement.is_released:
             raise RefusedError(f"tenant {name} was deleted before its release")
+        await check_deletion_witnessed(self._core, copy)
 
     async def _confirm_copy_is_releasable(self, name: str, placement: Placement) -> None:
         """A tombstone lets earlier moves delete their retired copies without this confirmation."""

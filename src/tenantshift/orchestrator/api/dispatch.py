@@ -142,7 +142,7 @@ async def dispatch_request(
             check_client = partial(check_client_connected, request)
             scope = await build_request_scope(services.core, route, arguments, if_match)
             async with services.request_fence.guard_request(
-                attempt, renewal_count, check_client, scope
+                attempt, renewal_count, check_client, scope, route.needs_witness
             ) as etag:
                 reply = await route.handler(
                     replace(context, get_services=lambda: services), **arguments

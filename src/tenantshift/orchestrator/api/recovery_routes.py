@@ -42,7 +42,7 @@ async def declare_server_lost(context: AdminContext, name: Name, body: LossDecla
     await lost_server.declare_server_lost(context.get_services().core, name, body)
 
 
-@routes.add_route("POST", "/v1/servers/{name}/force-start", discards_data=True)
+@routes.add_route("POST", "/v1/servers/{name}/force-start", discards_data=True, needs_witness=False)
 async def force_server_start(context: AdminContext, name: Name) -> None:
     """Start a server without the absent member or the lost table that it is waiting for."""
     await forced_start.force_server_start(context.get_services().core, name)
@@ -66,7 +66,9 @@ async def revive_copy(context: AdminContext, name: Name, tenant: Name, body: Cop
         await unexpected_copies.revive_unexpected_copy(services.core, name, copy)
 
 
-@routes.add_route("POST", "/v1/servers/{name}/accept-rollback", discards_data=True)
+@routes.add_route(
+    "POST", "/v1/servers/{name}/accept-rollback", discards_data=True, needs_witness=False
+)
 async def accept_rollback(context: AdminContext, name: Name) -> None:
     """End a quarantine with the old disk that the server has now."""
     await accept_server_rollback(context.get_services().core, name)

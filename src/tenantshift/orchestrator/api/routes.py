@@ -21,6 +21,7 @@ class HttpRoute:
     handler: Handler
     is_read_only: bool  # accepts the read-only token, and is not recorded in the event log
     discards_data: bool  # requires `If-Match`
+    needs_witness: bool  # False if undoing it only makes its server wait for the operator again
     path_types: dict[str, Any]
     query_type: Any  # None: no query string
     body_type: Any  # None: no request body
@@ -29,7 +30,13 @@ class HttpRoute:
 
 class HttpRouteTable(list[HttpRoute]):
     def add_route(
-        self, method: str, path: str, *, is_read_only: bool = False, discards_data: bool = False
+        self,
+        method: str,
+        path: str,
+        *,
+        is_read_only: bool = False,
+        discards_data: bool = False,
+        needs_witness: bool = True,
     ) -> Callable[[HandlerT], HandlerT]:
         """Return a decorator that registers a handler. A GET route is always read-only."""
 
@@ -41,6 +48,7 @@ class HttpRouteTable(list[HttpRoute]):
                 handler=handler,
                 is_read_only=is_read_only or method == "GET",
                 discards_data=discards_data,
+                needs_witness=needs_witness,
                 path_types={name: types[name] for name in re.findall(r"\{(\w+)\}", path)},
                 query_type=types.get("query"),
                 body_type=types.get("body"),

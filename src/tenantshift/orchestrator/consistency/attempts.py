@@ -60,6 +60,7 @@ class RequestFence:
         renewal_count: int,
         check_client: Callable[[], None],
         scope: RequestScope = _UNCONDITIONAL,
+        needs_witness: bool = True,
     ) -> AsyncIterator[str]:
         """Refuse the block's transactions once its request may have been abandoned.
 
@@ -102,7 +103,8 @@ class RequestFence:
         with guard_transactions(keys, check_request):
             revision = await self._core.catalog.transact([], record_request)
             yield format_etag(self._core, revision)
-        await store_change_evidence(self._core)
+        if needs_witness:
+            await store_change_evidence(self._core)
 
     def _observe_request(self, _: str, __: object, request: _LastRequest | None) -> None:
         if request and request.orchestrator != self._core.settings.name:

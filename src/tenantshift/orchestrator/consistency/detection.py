@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tenantshift.catalog.keys import CAPACITIES, REGION, REMOVED_SERVERS, SERVERS
 from tenantshift.catalog.records import CapacityRecord, ServerRecord
 from tenantshift.catalog.rollbacks import set_configuration
+from tenantshift.catalog.server_lifecycle import remove_displaced_id
 from tenantshift.catalog.servers import check_not_recovering, read_region
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.membership import ServerAssignment
@@ -43,7 +44,6 @@ def confirm_server(
     else:
         if seen is None:  # Otherwise a new server gets its limits only with its next heartbeat.
             server = replace(server, pending_limits=server.pending_limits or server.limits)
-        server = replace(server, first_identity=server.first_identity or region.identity)
         transaction.put(SERVERS[name], replace(server, confirmed_boot_id=transaction.boot_id))
 
 
@@ -66,13 +66,15 @@ def adopt_assignment(
     """Restore a server's record from the copy that a member persisted, if that is newer."""
     name = assignment.server
     known = transaction.get(SERVERS[name])
+    if known and lacks_server_id(known, assignment):
+        known = replace(known, server_id=assignment.server_id)
+        transaction.put(SERVERS[name], known)
     if not is_assignment_newer(assignment, known or transaction.get(REMOVED_SERVERS[name])):
         return
     server = _build_server_record(assignment)
     if known and known.incarnation == server.incarnation:
         if server.configuration.order > known.configuration.order:
             known = set_configuration(known, server.configuration)
-        known = replace(known, first_identity=server.first_identity or known.first_identity)
         server = replace(known, labels=server.labels, limits=server.limits, version=server.version)
     elif known and known.state is ServerState.REBUILDING and known.state_reason is None:
         # The operation sees the new incarnation, and finishes the conversion again.
@@ -81,25 +83,21 @@ def adopt_assignment(
     problem = "an older record" if known else "no record"
     begin_recovery(transaction, f"the catalog had {problem} of server {name}", new_identity)
     region = read_region(transaction)
-    count = max(assignment.server_count, region.expected_server_count)
-    server_sets = {
-        *region.expected_server_sets,
-        (assignment.server_count, assignment.server_digest),
-    }
-    updated = replace(
-        region,
-        expected_server_count=count,
-        expected_server_sets=tuple(sorted(server_sets)),
-        added_server_names=tuple(other for other in region.added_server_names if other != name),
-    )
-    if updated != region:
-        transaction.put(REGION, updated)
+    if assignment.server_count > region.expected_server_count:
+        transaction.put(REGION, replace(region, expected_server_count=assignment.server_count))
+
+
+def lacks_server_id(server: ServerRecord | None, assignment: ServerAssignment) -> bool:
+    """A backup has no `server_id`, so that an empty directory cannot pass for the real one."""
+    is_current = server and server.incarnation == assignment.incarnation
+    return bool(server and is_current and assignment.server_id and not server.server_id)
 
 
 def restore_server_record(transaction: RecordTransaction, server: ServerRecord) -> None:
     known = transaction.get(SERVERS[server.name])
     capacity = transaction.get(CAPACITIES[server.name]) or CapacityRecord()
     version = max(capacity.version, server.version)
+    remove_displaced_id(transaction, server)
     if known and known.incarnation < server.incarnation:
         capacity = (
             CapacityRecord()
@@ -118,9 +116,6 @@ def _build_server_record(assignment: ServerAssignment) -> ServerRecord:
         limits=assignment.limits,
         labels=assignment.labels,
         incarnation=assignment.incarnation,
-        erasable_incarnation=assignment.erasable_incarnation,
-        erasure_identity=assignment.erasure_identity,
-        kept_incarnation=assignment.kept_incarnation,
-        first_identity=assignment.first_identity,
+        server_id=assignment.server_id,
         version=assignment.catalog.revision if assignment.catalog else 0,
     )

@@ -1,12 +1,12 @@
 """Lets servers detect a catalog that has lost a change which concerns none of them."""
 
 import asyncio
+import contextlib
 import zlib
 from functools import partial
 
-import structlog
-
-from tenantshift.catalog.keys import REGION
+from tenantshift.catalog.keys import UNWITNESSED_DELETIONS
+from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.server_lifecycle import advance_server_versions
 from tenantshift.catalog.servers import get_server_keys, read_server, write_capacity
 from tenantshift.catalog.transaction import RecordTransaction
@@ -14,11 +14,11 @@ from tenantshift.concurrency.tasks import gather_all, get_first_result
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.commands import WitnessChange
 from tenantshift.protocol.errors import OutcomeUnknownError, TenantshiftError
-from tenantshift.protocol.types import CopyId, ServerState
+from tenantshift.protocol.types import CopyId, ServerState, TenantDeletion
 
 SYNCHRONOUS_WITNESS_COUNT = 3
 WITNESS_TIMEOUT_SECONDS = 2.0
-
+RETRY_INTERVAL_SECONDS = 0.2
 _ERASABLE_STATES = (ServerState.DRAINED, ServerState.REBUILDING)
 
 
@@ -32,53 +32,72 @@ async def advance_witness_versions(core: OrchestratorCore) -> None:
 
 
 async def store_change_evidence(core: OrchestratorCore) -> None:
-    """Return once a server can detect a catalog that lacks any commit from before this call."""
-    await _wait_for_witness(core, _list_candidates(core))
+    """Return once a server can detect a catalog that lacks any commit from before this call.
+
+    A catalog that is being rebuilt needs no witness, because its servers have exposed it already.
+    """
+    if core.fleet.region.recovery_reason is None and not await _store_evidence(core, None):
+        raise _build_unwitnessed_error("change")
 
 
-async def store_deletion_evidence(core: OrchestratorCore, server: str, copy: CopyId) -> None:
-    """Keep `copy` deleted even if the catalog and `server` both lose its deletion."""
-    names = [
-        name
-        for name in _list_candidates(core)
-        # A recovery takes an epoch floor for proof that its server has had copies.
-        if name != server and core.fleet.get_capacity(name).has_had_copies
-    ]
-    names.sort(key=lambda name: zlib.crc32(f"{name}/{copy}".encode()))  # Spreads the floors.
-    await _wait_for_witness(core, names, copy, (server, core.fleet.get_server(server).incarnation))
+async def store_deletion_evidence(
+    core: OrchestratorCore, tenant: str, deletion: TenantDeletion
+) -> bool:
+    """Return whether `tenant` stays deleted even if the catalog and its server both roll back."""
+    return await _store_evidence(core, (tenant, deletion))
 
 
-def _list_candidates(core: OrchestratorCore) -> list[str]:
-    available = filter(core.fleet.is_available, core.fleet.servers.values())
-    return [s.name for s in available if not s.is_lost and s.state not in _ERASABLE_STATES]
+async def check_deletion_witnessed(core: OrchestratorCore, copy: CopyId) -> None:
+    """Raise `OutcomeUnknownError` while no other server has stored the deletion of `copy`."""
+    if await core.catalog.read_record(UNWITNESSED_DELETIONS[str(copy)]):
+        raise _build_unwitnessed_error("deletion")
 
 
-async def _wait_for_witness(
-    core: OrchestratorCore,
-    names: list[str],
-    deleted_copy: CopyId | None = None,
-    deleting_server: tuple[str, int] | None = None,
-) -> None:
-    """A change succeeds without a witness, because operators must act while servers are down."""
+def _build_unwitnessed_error(subject: str) -> OutcomeUnknownError:
+    return OutcomeUnknownError(
+        f"the catalog has the {subject}, but no server has witnessed it, so a rollback of the "
+        "catalog could undo it unnoticed: repeat the request once a server answers"
+    )
 
-    async def store_evidence(name: str) -> None:
+
+async def _store_evidence(
+    core: OrchestratorCore, deletion: tuple[str, TenantDeletion] | None
+) -> bool:
+    """Return True also if the region has no server that could be a witness."""
+
+    def is_witness(server: ServerRecord) -> bool:
+        ledger = (server.name, server.incarnation)
+        is_own = deletion and ledger == (deletion[1].server, deletion[1].incarnation)
+        return server.confirmed_boot_id is not None and not (server.is_lost or is_own)
+
+    def get_rank(server: ServerRecord) -> int:
+        """A deletion leaves an epoch floor on its witnesses, so the hash spreads them."""
+        return zlib.crc32(f"{server.name}/{deletion[0]}".encode()) if deletion else 0
+
+    async def send_evidence(server: ServerRecord) -> None:
         incarnation = await core.catalog.transact(
-            get_server_keys(name), partial(_advance_capacity_version, name=name)
+            get_server_keys(server.name), partial(_advance_capacity_version, name=server.name)
         )
-        header = core.commands.get_header(name, incarnation)
-        await core.commands.send(WitnessChange(deleted_copy, deleting_server, **header))
+        header = core.commands.get_header(server.name, incarnation)
+        await core.commands.send(WitnessChange(deletion, **header))
 
-    if not names:
-        return
-    try:
+    with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(WITNESS_TIMEOUT_SECONDS):
-            await get_first_result(map(store_evidence, names[:SYNCHRONOUS_WITNESS_COUNT]))
-    except (TenantshiftError, TimeoutError) as error:
-        structlog.get_logger().warning("change_not_witnessed", error=repr(error))
-        try:
-            await core.catalog.read_record(REGION)  # It fails if the catalog has restarted.
-        except TenantshiftError as cause:
-            raise OutcomeUnknownError(f"the catalog may have lost the change: {cause}") from None
+            while witnesses := list(filter(is_witness, core.fleet.servers.values())):
+                available = sorted(filter(core.fleet.is_available, witnesses), key=get_rank)
+                if chosen := _select_witnesses(available):
+                    with contextlib.suppress(TenantshiftError):
+                        await get_first_result(map(send_evidence, chosen))
+                        return True
+                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+            return True
+    return False
+
+
+def _select_witnesses(ranked: list[ServerRecord]) -> list[ServerRecord]:
+    """A server that may be erased soon is a witness only if no other is available."""
+    lasting = [server for server in ranked if server.state not in _ERASABLE_STATES]
+    return (lasting or ranked)[:SYNCHRONOUS_WITNESS_COUNT]
 
 
 def _advance_capacity_version(transaction: RecordTransaction, name: str) -> int:

@@ -8,6 +8,7 @@ from tenantshift.catalog.keys import (
     OPEN_MOVES,
     REGION,
     REGION_NAME,
+    ROSTER,
     SERVERS,
 )
 from tenantshift.catalog.mirror import Mirror
@@ -24,15 +25,12 @@ from tenantshift.catalog.servers import (
     check_not_recovering,
 )
 from tenantshift.orchestrator.core.heartbeats import HeartbeatTable, get_heartbeat_timeout
-from tenantshift.orchestrator.core.server_digests import (
-    compute_server_digest,
-    covers_expected_servers,
-)
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.membership import AssignmentReply, PostgresHosts, ServerAssignment
 from tenantshift.protocol.problems import ASYNCHRONOUS_COMMITS, Problem
 from tenantshift.protocol.resources import ServerResources
+from tenantshift.protocol.roster import list_joined_ids
 from tenantshift.protocol.types import (
     CatalogVersion,
     Durability,
@@ -42,6 +40,7 @@ from tenantshift.protocol.types import (
 )
 
 WITNESS_COUNT = 16
+MAX_NAMED_SERVERS = 10
 
 
 class FleetView:
@@ -53,6 +52,7 @@ class FleetView:
         self.heartbeats = heartbeats
         self._regions = mirror.get_records(REGION.table)
         self.servers = mirror.get_records(SERVERS)
+        self.roster = mirror.get_records(ROSTER)
         self._capacities = mirror.get_records(CAPACITIES)
         self.open_moves = mirror.get_records(OPEN_MOVES)
         self.identity = self.region.identity
@@ -183,7 +183,6 @@ class FleetView:
         if server.is_lost:
             raise build_unknown_server_error(server.name)
         version = CatalogVersion(self.identity, server.version, self.boot_id)
-        may_lack_servers = self.region.expected_server_count > 0
         assignment = ServerAssignment(
             server=server.name,
             driver=server.driver,
@@ -192,12 +191,8 @@ class FleetView:
             labels=server.labels,
             limits=server.limits,
             configuration=server.configuration,
-            erasable_incarnation=server.erasable_incarnation,
-            erasure_identity=server.erasure_identity,
-            kept_incarnation=server.kept_incarnation,
-            first_identity=server.first_identity,
+            server_id=server.server_id,
             server_count=self._server_count,
-            server_digest=0 if may_lack_servers else compute_server_digest(tuple(self.servers)),
             catalog=version if self.is_confirmed(server) else None,
         )
         return AssignmentReply(
@@ -212,24 +207,28 @@ class FleetView:
         totals = self._mirror.get_records(MOVE_TOTALS)
         return {name: totals[name] for name in totals if name.startswith(f"{operation_id}/")}
 
+    def list_absent_servers(self) -> dict[str, list[str]]:
+        """Return the IDs in the roster that have no record in this catalog, by server name."""
+        absent = {}
+        for name, entry in self.roster.items():
+            server = self.servers.get(name)
+            own_id = server.server_id if server else None
+            server_ids = [other for other in list_joined_ids(entry) if other != own_id]
+            if server_ids and not (server and server.is_lost):
+                absent[name] = server_ids
+        return absent
+
     def describe_absent_servers(self, region: RegionRecord) -> str | None:
         """Return None unless the last recovery lacked servers that the others remember."""
-        # A server that was only added again has not yet shown which tenants it holds.
-        confirmed = {
-            name
-            for name, server in self.servers.items()
-            if server.confirmed_boot_id is not None and not server.is_lost
-        }
-        known = confirmed.difference(region.added_server_names)
-        if len(known) >= region.expected_server_count:
+        names = sorted(self.list_absent_servers())
+        present_count = len(self.servers.keys() - names)
+        expected_count = max(present_count + len(names), region.expected_server_count)
+        if present_count == expected_count:
             return None
-        removed = set(region.removed_server_names).difference(self.servers)
-        candidates = (confirmed - known).union(removed, filter(self.is_lost, self.servers))
-        if covers_expected_servers(region, known, candidates):
-            return None
+        absent = ", ".join(names[:MAX_NAMED_SERVERS]) or "the others"
         return (
-            f"the catalog was rebuilt from {len(known)} of {region.expected_server_count} "
-            "servers; start the others, or give up their tenants with "
+            f"the catalog was rebuilt from {present_count} of {expected_count} servers; start "
+            f"{absent} with the original disks, or give up those tenants with "
             "`tenantshift region resume --forget-absent-servers`"
         )
 

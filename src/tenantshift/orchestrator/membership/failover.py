@@ -145,8 +145,8 @@ def _keeps_old_copies(
     """Return whether a server without tenants continues from its old disk, to fence its copies.
 
     An agent erases no database, so it refuses a new incarnation while its ledger has a copy. A
-    stand-in member would erase them, which is safe only if this catalog knew them: after its loss,
-    the server may have registered with an empty directory in place of this one.
+    stand-in member would set them aside, although they may be live if this catalog never knew
+    them: after its loss, the server may have registered with an empty directory instead.
     """
     may_have_unknown_copies = len(server.members) == 1 and not capacity.has_had_copies
     return (
@@ -176,13 +176,6 @@ def _refuse_old_log(
         # An empty disk confirms an empty record. The new incarnation fences delayed commands.
         _put_server(transaction, replace(server, confirmed_boot_id=transaction.boot_id))
         successor = start_next_incarnation(transaction, server.name)
-        if not is_confirmed:  # The record may be old, and the real disk only unmounted.
-            successor = replace(
-                successor,
-                erasable_incarnation=server.erasable_incarnation,
-                erasure_identity=server.erasure_identity,
-                kept_incarnation=server.kept_incarnation,
-            )
         if DRIVERS[server.driver].has_named_databases:  # A disk without a ledger can have some.
             successor = replace(successor, repair_requested_at=transaction.wall_time)
         return _put_server(transaction, successor), None

@@ -14,7 +14,11 @@ from tenantshift.catalog.servers import apply_report, get_server_keys, read_serv
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.concurrency.wakeup import Wakeup
-from tenantshift.orchestrator.consistency.detection import adopt_assignment, is_assignment_newer
+from tenantshift.orchestrator.consistency.detection import (
+    adopt_assignment,
+    is_assignment_newer,
+    lacks_server_id,
+)
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.leases import MOVE_SHARD
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError
@@ -83,7 +87,8 @@ class ServerMonitor:
         """The mirror may only be lagging, so a transaction decides whether commits were lost."""
         name, catalog = assignment.server, self._core.catalog
         known = self._fleet.servers.get(name) or catalog.mirror.get_record(REMOVED_SERVERS[name])
-        if is_assignment_newer(assignment, known):
+        is_unidentified = lacks_server_id(self._fleet.servers.get(name), assignment)
+        if is_assignment_newer(assignment, known) or is_unidentified:
             identity = self._core.generate_id("catalog")
             adopt = partial(adopt_assignment, assignment=assignment, new_identity=identity)
             await catalog.transact(get_lifecycle_keys(name), adopt)

@@ -29,7 +29,7 @@ from tenantshift.orchestrator.core.windows import REGION_WINDOWS, RegionWindows,
 from tenantshift.protocol.admin import MAX_BATCH_SIZE, ServerSpec
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.recovery import BackupPage, ServerBackup, TenantBackup
-from tenantshift.protocol.types import ServerState
+from tenantshift.protocol.types import ServerState, TenantDeletion
 
 RECOVERY_REASON = "a backup was restored"
 
@@ -95,6 +95,7 @@ def _export_tenant(core: OrchestratorCore, name: str, placement: Placement) -> T
         pinned=placement.pinned,
         selector=placement.selector,
         pin_expires_at=find_pin_expiry(core.catalog.mirror, name, placement),
+        deleted_tenant_id=placement.deletion.tenant_id if placement.deletion else None,
     )
 
 
@@ -136,6 +137,9 @@ def _restore_tenants(
                 is_from_backup=True,
             )
             begin_recovery(transaction, RECOVERY_REASON, new_identity)
+        if backup.deleted_tenant_id is not None and not (restored.server or restored.deletion):
+            deletion = TenantDeletion("", 0, backup.epoch, backup.deleted_tenant_id)
+            restored = replace(restored, deletion=deletion)
         if restored.server and not (current.pinned or current.selector or current.has_pin_decision):
             restored = replace(restored, pinned=backup.pinned, selector=backup.selector)
             if expires_at := backup.pin_expires_at:

@@ -7,7 +7,7 @@ obsolete. Any other copy is left alone, and `status` or `audit` reports it.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -27,6 +27,7 @@ from tenantshift.catalog.servers import ServerRecords, apply_report
 from tenantshift.handoff.records import COMPLETE_INACTIVE_ROLES
 from tenantshift.protocol.commands import CopyEntry, ServerInventory
 from tenantshift.protocol.drivers import DRIVERS
+from tenantshift.protocol.roster import Roster, list_roster_changes
 from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
@@ -35,6 +36,7 @@ from tenantshift.protocol.types import (
     MoveParameters,
     MovePhase,
     ServerState,
+    TenantDeletion,
 )
 
 ABORT_REASON = "the catalog was rebuilt"
@@ -44,6 +46,7 @@ class _Location(NamedTuple):
     epoch: int
     server: str
     workflow_id: str = ""
+    tenant_id: str = ""
 
 
 class Reconstruction:
@@ -63,6 +66,9 @@ class Reconstruction:
         self._inventories: dict[str, ServerInventory] = {}  # without their copies
         self._wall_time = wall_time
         self._locations: dict[str, _Location] = {}
+        self._earlier_locations: dict[str, list[_Location]] = defaultdict(list)
+        self._deletions: dict[str, list[TenantDeletion]] = defaultdict(list)
+        self._deleted_copy_epochs: dict[str, int] = {}  # of the active copies of deleted tenants
         self._inactive: dict[tuple[str, CopyId], CopyEntry] = {}
         self._reservations: dict[str, dict[str, Reservation]] = defaultdict(dict)
         self._outbound_move_ids: dict[str, list[str]] = defaultdict(list)
@@ -71,6 +77,7 @@ class Reconstruction:
         self._deleted_epochs: dict[str, int] = {}
         self._unresolved_handoffs: list[MoveParameters] = []
         self.pruned_epoch = 0
+        self.roster: Roster = {}
         self.last_epochs: dict[str, int] = {}
         self.moves: list[MoveRecord] = []
         self.creations: list[CreationRecord] = []
@@ -78,7 +85,10 @@ class Reconstruction:
         """Each may be its tenant's last copy. The repair of its server reports it."""
 
     def add_inventory(self, server: str, inventory: ServerInventory) -> None:
-        self._inventories[server] = replace(inventory, copies=[])
+        self._inventories[server] = replace(inventory, copies=[], roster={})
+        self.roster |= list_roster_changes(self.roster, inventory.roster)
+        for tenant, deletions in inventory.deletions.items():
+            self._deletions[tenant] += deletions
         self.pruned_epoch = max(self.pruned_epoch, inventory.pruned_epoch)
         for tenant, floor in inventory.epoch_floors.items():
             self._raise_last_epoch(tenant, floor)
@@ -87,12 +97,14 @@ class Reconstruction:
         for entry in inventory.copies:
             self._raise_last_epoch(entry.copy.tenant, entry.copy.epoch)
             if entry.role is CopyRole.ACTIVE:
-                self._add_location(entry.copy.tenant, _Location(entry.copy.epoch, server))
+                location = _Location(entry.copy.epoch, server, tenant_id=entry.tenant_id)
+                self._add_location(entry.copy.tenant, location)
             else:
                 self._inactive[server, entry.copy] = entry
 
     def resolve_copies(self) -> None:
-        self._remove_deleted_locations()
+        for tenant, deletions in self._deletions.items():
+            self._remove_deleted_locations(tenant, deletions)
         for (name, _), entry in self._inactive.items():
             if entry.role is CopyRole.CREATING:
                 self._discard_creation(self._servers[name], entry)
@@ -116,6 +128,8 @@ class Reconstruction:
 
     def build_placement(self, tenant: str, previous: Placement) -> Placement:
         """Call this once for each tenant of the old catalog or of `last_epochs`."""
+        if previous.deletion:
+            self._remove_deleted_locations(tenant, [previous.deletion])
         location = self._locations.get(tenant)
         is_on_lost_server = previous.server is not None and self._is_lost(previous.server)
         if previous.server and is_on_lost_server and location is None:
@@ -126,12 +140,13 @@ class Reconstruction:
         if location:
             deleted_epoch = self._deleted_epochs.get(tenant, 0)
             previous = bound_first_epoch(previous, location.epoch, deleted_epoch)
+        deleted_copy_epoch = self._deleted_copy_epochs.get(tenant, 0)  # The verdict fences it.
         placement = replace(
             previous,
             has_pin_decision=False,
             is_from_backup=False,
             server=location.server if location else None,
-            epoch=location.epoch if location else previous.epoch,
+            epoch=location.epoch if location else max(previous.epoch, deleted_copy_epoch),
             last_epoch=max(previous.last_epoch, self.last_epochs.get(tenant, 0)),
             workflow_id=(location and location.workflow_id) or None,
         )
@@ -156,12 +171,13 @@ class Reconstruction:
                 previous_capacity.has_had_copies
                 or capacity.placement_count
                 or inventory.report.tenant_count
-                or inventory.epoch_floors
+                or _has_own_floor(inventory)
             ),
         )
         server = replace(
             server,
             limits=inventory.limits or server.limits,
+            server_id=inventory.server_id or server.server_id,
             pending_limits=None,
             was_uncordoned=False,
         )
@@ -176,24 +192,21 @@ class Reconstruction:
         """Keep the later of two active copies. The repair of the other's server fences that one."""
         if other := self._locations.get(tenant):
             self._servers_to_repair.add(min(location, other).server)
+            self._earlier_locations[tenant].append(min(location, other))
         self._locations[tenant] = max(location, self._locations.get(tenant, location))
 
-    def _remove_deleted_locations(self) -> None:
-        """An old disk can have an active copy of a deleted tenant. The repair fences it.
-
-        Epochs recur once a catalog has forgotten servers, so a copy elsewhere may be a namesake.
-        """
-        for witness in self._inventories.values():
-            for tenant, deletions in witness.remote_deletions.items():
-                location = self._locations.get(tenant)
-                if location and any(
-                    deletion.server == location.server
-                    and deletion.incarnation == self._servers[location.server].incarnation
-                    and location.epoch <= deletion.epoch
-                    for deletion in deletions
-                ):
-                    del self._locations[tenant]
-                    self._servers_to_repair.add(location.server)
+    def _remove_deleted_locations(self, tenant: str, deletions: Sequence[TenantDeletion]) -> None:
+        """An old disk can have an active copy of a deleted tenant. The repair fences it."""
+        while (location := self._locations.get(tenant)) and not location.workflow_id:
+            ledger = (location.server, self._servers[location.server].incarnation)
+            if not any(d.covers(location.tenant_id, location.epoch, *ledger) for d in deletions):
+                return
+            del self._locations[tenant]
+            self._servers_to_repair.add(location.server)
+            self._deleted_copy_epochs.setdefault(tenant, location.epoch)
+            if earlier := self._earlier_locations.get(tenant):
+                earlier.sort()
+                self._locations[tenant] = earlier.pop()
 
     def _is_lost(self, server: str) -> bool:
         return server in self._servers and server not in self._inventories
@@ -248,17 +261,14 @@ class Reconstruction:
             self._open_move(spec, MovePhase.COPYING)
 
     def _is_import_obsolete(self, spec: MoveParameters, role: CopyRole) -> bool:
-        """A prepared import is the only copy if the source has lost the tenant with its disk.
-
-        A source that was rebuilt had no copy left, and keeps a retired one until the activation.
-        """
+        """A prepared import is the only copy if the source has lost the tenant with its disk."""
         source = self._inventories.get(spec.source.name)
         if source is None:
             return self._has_successor(spec.source_copy)
         return (
             role is CopyRole.IMPORTING
             or spec.tenant in self._locations
-            or self._servers[spec.source.name].erasable_incarnation >= spec.source.incarnation
+            or self._deleted_epochs.get(spec.tenant, 0) >= spec.source_epoch
             or self.last_epochs[spec.tenant] > spec.epoch
             or source.epoch_floors.get(spec.tenant, 0) >= spec.source_epoch
         )
@@ -310,6 +320,14 @@ class Reconstruction:
                 is_compensating=True,
             )
         )
+
+
+def _has_own_floor(inventory: ServerInventory) -> bool:
+    """Whether a copy has left the server. Witnessing a deletion also raises a floor."""
+    return any(
+        tenant not in inventory.deletions or not all(d.server for d in inventory.deletions[tenant])
+        for tenant in inventory.epoch_floors
+    )
 
 
 def _match_seal(server: ServerRecord, inventory: ServerInventory) -> ServerRecord:

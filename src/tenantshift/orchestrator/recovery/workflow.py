@@ -16,6 +16,7 @@ from tenantshift.catalog.keys import (
     OPEN_MOVES,
     PLACEMENTS,
     REGION,
+    ROSTER,
     SERVERS,
 )
 from tenantshift.catalog.placements import (
@@ -23,7 +24,8 @@ from tenantshift.catalog.placements import (
     write_indexed_placement,
 )
 from tenantshift.catalog.records import CapacityRecord, Placement, RegionRecord, ServerRecord
-from tenantshift.catalog.servers import get_server_keys, read_region, write_server
+from tenantshift.catalog.server_lifecycle import get_lifecycle_keys, remove_displaced_id
+from tenantshift.catalog.servers import read_region, write_server
 from tenantshift.catalog.tables import AnyKey, Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.batching import split_batches
@@ -42,6 +44,7 @@ from tenantshift.protocol.commands import (
 )
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.roster import Roster, RosterEntry, list_roster_changes, merge_entries
 from tenantshift.protocol.types import CatalogVersion, CopyId
 
 MAX_CONCURRENT_CALLS = 32
@@ -90,19 +93,25 @@ class _Attempt:
         add_inventory = partial(self._add_inventory, rebuilt)
         await map_concurrently(add_inventory, survivors.values(), MAX_CONCURRENT_CALLS)
         rebuilt.resolve_copies()
-        if len(servers) >= (await self._transact([], read_region)).expected_server_count:
-            await self._keep_copies(rebuilt.unresolved_copies, survivors)
+        await self._merge_roster(rebuilt.roster)
         await self._replace_placements(rebuilt)
         reach_failpoint("orchestrator.after_recovery_placements")
         await self._replace_workflows(rebuilt)
         await map_concurrently(
             partial(self._replace_server, rebuilt), servers, MAX_CONCURRENT_CALLS
         )
+        await self._catalog.synchronize_mirror()
+        fleet = self._core.fleet
+        if not fleet.describe_absent_servers(fleet.region):
+            await self._keep_copies(rebuilt.unresolved_copies, survivors)
         reach_failpoint("orchestrator.before_finish_recovery")
         await self._transact(
             [REGION_WINDOWS],
             partial(
-                _finish_recovery, server_count=len(survivors), pruned_epoch=rebuilt.pruned_epoch
+                _finish_recovery,
+                server_count=len(survivors),
+                absent_count=len(fleet.list_absent_servers()),
+                pruned_epoch=rebuilt.pruned_epoch,
             ),
         )
 
@@ -147,6 +156,23 @@ class _Attempt:
 
     async def _add_inventory(self, rebuilt: Reconstruction, server: ServerRecord) -> None:
         rebuilt.add_inventory(server.name, await self._send(GetInventory(**get_recipient(server))))
+
+    async def _merge_roster(self, roster: Roster) -> None:
+        """The count stays only if `roster` is shorter, as on servers of an earlier release."""
+
+        def merge_entry(transaction: RecordTransaction, name: str, entry: RosterEntry) -> None:
+            transaction.put(ROSTER[name], merge_entries(transaction.get(ROSTER[name]), entry))
+
+        def clear_count(transaction: RecordTransaction) -> None:
+            region = read_region(transaction)
+            if 0 < region.expected_server_count <= len(roster):
+                transaction.put(REGION, replace(region, expected_server_count=0))
+
+        await gather_all(
+            self._transact([ROSTER[name]], partial(merge_entry, name=name, entry=entry))
+            for name, entry in list_roster_changes(self._core.fleet.roster, roster).items()
+        )
+        await self._transact([], clear_count)
 
     async def _keep_copies(
         self, copies: Sequence[tuple[str, CopyId]], servers: Mapping[str, ServerRecord]
@@ -200,12 +226,11 @@ class _Attempt:
             # Otherwise an empty directory may have adopted it, whose revisions continue nothing.
             if capacity.has_had_copies and (adopted := self._adopted_versions.get(name)):
                 server = replace(server, adoption_revision=adopted.revision)
-            first_identity = server.first_identity or self._core.fleet.identity
-            server = replace(server, first_identity=first_identity)
+            remove_displaced_id(transaction, server)
             transaction.put(CAPACITIES[name], capacity)
             write_server(transaction, replace(server, confirmed_boot_id=transaction.boot_id))
 
-        await self._transact(get_server_keys(name), write_records)
+        await self._transact(get_lifecycle_keys(name), write_records)
 
 
 def _write_placements(
@@ -219,9 +244,11 @@ def _write_records(transaction: RecordTransaction, writes: Mapping[AnyKey, objec
     transaction.writes.update(writes)
 
 
-def _finish_recovery(transaction: RecordTransaction, server_count: int, pruned_epoch: int) -> None:
+def _finish_recovery(
+    transaction: RecordTransaction, server_count: int, absent_count: int, pruned_epoch: int
+) -> None:
     region = read_region(transaction)
-    expected_count = max(server_count, region.expected_server_count)
+    expected_count = max(server_count + absent_count, region.expected_server_count)
     reason = (
         f"the catalog was rebuilt from {server_count} of {expected_count} servers, because "
         f"{region.recovery_reason}. Recent cordons, pins and operations may be lost. "

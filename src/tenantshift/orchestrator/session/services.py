@@ -12,6 +12,7 @@ from tenantshift.orchestrator.consistency.attempts import RequestFence
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.membership.failover import Failover
 from tenantshift.orchestrator.membership.monitor import ServerMonitor
+from tenantshift.orchestrator.membership.roster import replicate_roster
 from tenantshift.orchestrator.operations.service import OperationService
 from tenantshift.orchestrator.postgres.gateways import GatewayMonitor
 from tenantshift.orchestrator.recovery.workflow import RecoveryWorkflow
@@ -20,7 +21,11 @@ from tenantshift.orchestrator.workflows.floor_pruning import prune_floors_period
 from tenantshift.orchestrator.workflows.move import MoveWorkflow
 from tenantshift.orchestrator.workflows.pin_expiry import PinExpiryWorkflow
 from tenantshift.orchestrator.workflows.server import ServerWorkflow
-from tenantshift.orchestrator.workflows.tenant import CreationWorkflow, DeletionWorkflow
+from tenantshift.orchestrator.workflows.tenant import (
+    CreationWorkflow,
+    DeletionWitnessWorkflow,
+    DeletionWorkflow,
+)
 from tenantshift.protocol.membership import Heartbeat
 from tenantshift.protocol.network import Dispatcher
 
@@ -43,6 +48,7 @@ class Services:
         core.engine.register(MoveWorkflow(core))
         core.engine.register(CreationWorkflow(core))
         core.engine.register(DeletionWorkflow(core))
+        core.engine.register(DeletionWitnessWorkflow(core))
         core.engine.register(PinExpiryWorkflow(core))
         core.engine.register(ServerWorkflow(core))
         core.engine.register(RecoveryWorkflow(core))
@@ -65,6 +71,7 @@ class Services:
                 self.operations,
             ):
                 tasks.create_task(service.run())
+            tasks.create_task(replicate_roster(self.core))
             tasks.create_task(prune_floors_periodically(self.core))
             await self.core.catalog.mirror.wait_until(
                 lambda: fleet.region.identity != fleet.identity

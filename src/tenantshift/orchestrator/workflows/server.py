@@ -1,7 +1,5 @@
 """Brings a server in line with its record: confirmation, new limits, unsealing and removal."""
 
-import asyncio
-import contextlib
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -16,6 +14,7 @@ from tenantshift.orchestrator.consistency.detection import confirm_server, is_ca
 from tenantshift.orchestrator.core.command_sender import get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.engine import Workflow
+from tenantshift.orchestrator.membership.roster import announce_server, has_joined, register_server
 from tenantshift.orchestrator.workflows.server_removal import remove_lost_server
 from tenantshift.protocol.commands import (
     AdoptCatalog,
@@ -27,8 +26,6 @@ from tenantshift.protocol.commands import (
 )
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import CatalogVersion, ServerState, UsageReport
-
-WITNESS_POLL_COUNT = 35
 
 
 class ServerWorkflow(Workflow[ServerRecord]):
@@ -44,7 +41,8 @@ class ServerWorkflow(Workflow[ServerRecord]):
 
     def is_open(self, record: ServerRecord) -> bool:
         has_request = record.needs_seal or record.needs_unseal or record.pending_limits is not None
-        return has_request or record.is_lost or not self._core.fleet.is_confirmed(record)
+        is_known = self._core.fleet.is_confirmed(record) and has_joined(self._core, record)
+        return has_request or record.is_lost or not is_known
 
     def is_interrupted(self, previous: ServerRecord, current: ServerRecord) -> bool:
         return previous.is_lost != current.is_lost
@@ -54,6 +52,8 @@ class ServerWorkflow(Workflow[ServerRecord]):
             await remove_lost_server(self._core, record.name, record.incarnation)
         elif not self._core.fleet.is_confirmed(record):
             await self._confirm_records(record)
+        elif not has_joined(self._core, record):  # A recovery has confirmed it.
+            await register_server(self._core, record.name)
         elif record.pending_limits is not None:
             header = self._core.commands.get_state_header(record)
             await self._apply(record, SetLimits(record.pending_limits, **header), _record_limits)
@@ -64,8 +64,11 @@ class ServerWorkflow(Workflow[ServerRecord]):
     async def _confirm_records(self, server: ServerRecord) -> None:
         core = self._core
         await core.fleet.heartbeats.wait_until_serving(server.name)
+        if not has_joined(core, server):
+            await register_server(core, server.name)
+            server = core.fleet.get_server(server.name)
         if server.confirmed_boot_id is None:
-            await self._wait_until_counted_by_peers()
+            await announce_server(core, server)
         version = await self._fence_earlier_boots(server)
         confirm = partial(
             confirm_server, name=server.name, seen=version, new_identity=core.generate_id("catalog")
@@ -93,21 +96,6 @@ class ServerWorkflow(Workflow[ServerRecord]):
             # The read fails if this boot has ended, in which case `fence.boot_id` may be later.
             await core.catalog.read_record(REGION)
             previous_boot_id = fence.boot_id
-
-    async def _wait_until_counted_by_peers(self) -> None:
-        """Let others learn of a new server before it gets tenants, so that recovery expects it."""
-        fleet = self._core.fleet
-        server_count, peers = len(fleet.servers), fleet.list_witnesses()
-        timeout_seconds = fleet.heartbeat_timeout_seconds
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_seconds):
-                while any(
-                    heartbeat.report.assignment
-                    and heartbeat.report.assignment.server_count < server_count
-                    for peer in peers
-                    for heartbeat in fleet.heartbeats.get_recent_heartbeats(peer)
-                ):
-                    await asyncio.sleep(timeout_seconds / WITNESS_POLL_COUNT)
 
     async def _apply(
         self,

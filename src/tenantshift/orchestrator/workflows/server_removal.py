@@ -20,6 +20,7 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.operation_records import OPERATIONS, record_lost_tenants
+from tenantshift.orchestrator.membership.roster import publish_roster_entries
 from tenantshift.orchestrator.workflows.retired_copy import confirm_successor
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import MovePhase
@@ -37,6 +38,7 @@ async def remove_server(core: OrchestratorCore, name: str, incarnation: int) -> 
         resolved_move_ids=resolved,
     )
     await core.catalog.transact(server_lifecycle.get_lifecycle_keys(name), remove)
+    await publish_roster_entries(core, [name])
 
 
 async def _is_resolved(core: OrchestratorCore, name: str, move: MoveRecord) -> bool:

@@ -3,9 +3,11 @@
 from collections.abc import Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
 from tenantshift.catalog import tenants
-from tenantshift.catalog.keys import CREATIONS, DELETIONS
-from tenantshift.catalog.records import CreationRecord, DeletionRecord
+from tenantshift.catalog.keys import CREATIONS, DELETIONS, UNWITNESSED_DELETIONS
+from tenantshift.catalog.records import CreationRecord, DeletionRecord, UnwitnessedDeletion
 from tenantshift.orchestrator.consistency.live_copy import fetch_copy_status
 from tenantshift.orchestrator.consistency.tenant_repair import build_deletion
 from tenantshift.orchestrator.consistency.witnesses import store_deletion_evidence
@@ -13,8 +15,8 @@ from tenantshift.orchestrator.core.command_sender import LONG_POLL_SECONDS, Reci
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.engine import Workflow
 from tenantshift.orchestrator.postgres.role_lookup import offer_roles
-from tenantshift.protocol.commands import CreateTenants
-from tenantshift.protocol.errors import RefusedError, StaleEpochError
+from tenantshift.protocol.commands import CopyStatus, CreateTenants
+from tenantshift.protocol.errors import RefusedError, StaleEpochError, UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.types import CopyId, CopyRole, UsageReport
 
@@ -74,7 +76,8 @@ class CreationWorkflow(Workflow[CreationRecord]):
         report = None
         for spec in creation.specs:
             keep_data = spec.adopted_database is not None
-            report = await _delete_copy(self._core, creation, spec.copy, keep_data)
+            status = await _delete_copy(self._core, creation, spec.copy, keep_data)
+            report = status.report if status else None
         return report
 
 
@@ -91,18 +94,46 @@ class DeletionWorkflow(Workflow[DeletionRecord]):
 
     async def run_step(self, record: DeletionRecord) -> None:
         try:
-            report = await _delete_copy(self._core, record, record.copy, record.keep_data)
-            finish = partial(tenants.finish_deletion, deletion=record, report=report)
+            status = await _delete_copy(self._core, record, record.copy, record.keep_data)
+            finish = await self._build_finish(record, status)
         except _UnreleasableCopyError:
             finish = partial(tenants.abandon_deletion, deletion=record)
         reach_failpoint("orchestrator.before_finish_deletion")
         await self._core.catalog.transact(tenants.get_deletion_keys(record), finish)
         reach_failpoint("orchestrator.after_finish_deletion")
 
+    async def _build_finish(
+        self, record: DeletionRecord, status: CopyStatus | None
+    ) -> partial[None]:
+        """Waiting for a witness would keep the tenant's name in use while the others are down."""
+        report = status.report if status else None
+        finish = partial(tenants.finish_deletion, deletion=record, report=report)
+        if status is None or status.deletion is None:
+            return finish
+        evidence = replace(status.deletion, server=record.server, incarnation=record.incarnation)
+        is_witnessed = await store_deletion_evidence(self._core, record.copy.tenant, evidence)
+        return partial(finish, evidence=evidence, needs_witness=not is_witnessed)
+
+
+class DeletionWitnessWorkflow(Workflow[UnwitnessedDeletion]):
+    kind = "deletion_witness"
+    table = UNWITNESSED_DELETIONS
+
+    def __init__(self, core: OrchestratorCore) -> None:
+        self._core = core
+
+    async def run_step(self, record: UnwitnessedDeletion) -> None:
+        copy = CopyId(record.tenant, record.deletion.epoch)
+        if not await store_deletion_evidence(self._core, record.tenant, record.deletion):
+            raise UnavailableError(f"no other server has stored the deletion of copy {copy}")
+        key = UNWITNESSED_DELETIONS[str(copy)]
+        await self._core.catalog.transact([key], lambda transaction: transaction.delete(key))
+
 
 async def _delete_copy(
     core: OrchestratorCore, record: CreationRecord | DeletionRecord, copy: CopyId, keep_data: bool
-) -> UsageReport | None:
+) -> CopyStatus | None:
+    """Return None if the server was declared lost."""
     role = None
     while not core.fleet.is_lost(record.server):
         header = core.commands.get_header(record.server, record.incarnation)
@@ -112,9 +143,7 @@ async def _delete_copy(
             status = await fetch_copy_status(core, record.server, copy)
         role = status.role
         if status.role is None:
-            if status.is_deleted and not keep_data:
-                await store_deletion_evidence(core, record.server, copy)
-            return status.report
+            return status
         if keep_data and role in _UNRELEASABLE_ROLES:
             raise _UnreleasableCopyError(f"copy {copy} on server {record.server} is {role}")
     return None

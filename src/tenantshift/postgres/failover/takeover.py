@@ -9,7 +9,7 @@ from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.sql.settings_check import FENCED_TIMELINE_SETTING
 from tenantshift.postgres.state.ledger_store import StoredIdentity, read_identity, read_ledger
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.membership import ServerAssignment
+from tenantshift.protocol.membership import REPLACED_CATALOG_ADVICE, ServerAssignment
 from tenantshift.protocol.postgres import (
     CONFIRM_PRIMARY,
     GENERATIONS_PER_TIMELINE,
@@ -124,11 +124,7 @@ async def find_log_end(
         ledger, _ = await read_ledger(session)
         if not ledger.state.copies:
             return EMPTY_LOG_POSITION
-        assignment.refuse_later_catalog(stored.assignment)
-        if (
-            _is_same_fleet(ledger.state.catalog, stored.assignment, assignment)
-            and stored.assignment.incarnation < assignment.incarnation
-        ):
+        if _is_ended_incarnation(ledger.state.catalog, stored.assignment, assignment):
             raise EndedIncarnationError(session, stored, assignment.incarnation)
     raise build_ownership_error(session, stored)
 
@@ -143,19 +139,20 @@ def is_stored_assignment_newer(stored: ServerAssignment, assigned: ServerAssignm
     )
 
 
-def _is_same_fleet(
+def _is_ended_incarnation(
     catalog: CatalogVersion | None, stored: ServerAssignment, assigned: ServerAssignment
 ) -> bool:
-    """A server of another fleet can have the same name. `catalog` is from the stored ledger."""
-    stored_identities = {catalog and catalog.identity, stored.first_identity}
-    current_identity = assigned.catalog and assigned.catalog.identity
-    identities = {current_identity, assigned.erasure_identity, assigned.first_identity}
-    return any(stored_identities & identities)
+    """Without a stored `server_id`, the ledger's `catalog` shows that the server is no namesake."""
+    if stored.server_id or catalog is None:
+        return assigned.is_successor_of(stored)
+    identities = (assigned.server_id, assigned.catalog and assigned.catalog.identity)
+    return catalog.identity in identities and stored.incarnation < assigned.incarnation
 
 
 def build_ownership_error(session: SqlSession, stored: StoredIdentity) -> RefusedError:
     server, incarnation = stored.assignment.server, stored.assignment.incarnation
     return RefusedError(
         f"this PostgreSQL server belongs to server={server} incarnation={incarnation}. If that "
-        f"one has left its fleet, run DROP SCHEMA tenantshift CASCADE in {session.info.dbname}"
+        f"one has left its fleet, run DROP SCHEMA tenantshift CASCADE in {session.info.dbname}. "
+        f"{REPLACED_CATALOG_ADVICE}"
     )
