@@ -17,6 +17,8 @@
 - [Ordering admin requests: revisions instead of times](admin-revisions.md)
 - [Catalog recovery](catalog-recovery.md)
 - [A server that returns with old state](old-disks.md)
+- [Random identities, and no inferred erasure](identities.md)
+- [Fencing before discarding](fencing-before-discarding.md)
 - [Reaching etcd: JSON gateway or gRPC](etcd-client.md)
 - [Restarting etcd members safely](etcd-membership.md)
 - [Detecting the restore of an existing etcd cluster](existing-etcd.md)

@@ -42,6 +42,7 @@ class Fleet:
         )
         self.always_autonomous = always_autonomous
         self.servers = [self._draw_server(name) for name in SERVER_NAMES]
+        self.has_fence_hook = True  # as of an orchestrator's start
         self.catalog = nodes.CatalogNode(self)
         self.orchestrators = [nodes.OrchestratorNode(self, n) for n in nodes.ORCHESTRATOR_NAMES]
         self.app_servers = [

@@ -107,12 +107,21 @@ class CatalogNode(Node):
 class OrchestratorNode(Node):
     async def run_program(self):
         settings = OrchestratorSettings(
-            **self.common_settings, catalog_addresses=("catalog",), rebalancer_enabled=False
+            **self.common_settings,
+            catalog_addresses=("catalog",),
+            rebalancer_enabled=False,
+            hooks={"fence": ("power-off",)} if self.fleet.has_fence_hook else {},
         )
         store = RemoteStore(self.fleet.network, "catalog")
-        self.orchestrator = Orchestrator(settings, self.environment, store, run_hook)
+        self.orchestrator = Orchestrator(settings, self.environment, store, self._run_hook)
         self.listen(self.orchestrator.dispatcher)
         await self.orchestrator.run()
+
+    async def _run_hook(self, name, server, incarnation):
+        await run_hook(name, server, incarnation)
+        for node in self.fleet.members if name == "fence" else ():
+            if node.server.name == server:
+                node.cut_power()
 
 
 class AppServerNode(Node):

@@ -12,3 +12,5 @@ Found by a model that read the journal for known bugs.
 would after a power loss, so no rule can refuse only this case.
 
 **Test.** `tests/unit/orchestrator/test_old_catalogs.py`. The remainder is an expected failure.
+
+**Outcome.** The absent member now archives the discarded writes, and `status` reports them. See [fencing](../../design/fencing-before-discarding.md), which also has the proof.

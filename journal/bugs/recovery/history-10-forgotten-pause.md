@@ -22,3 +22,5 @@ could succeed during an outage of the servers, although it was applied, and it c
 catalog's disk is then the only one that takes writes. After its rollback and a restart of the orchestrators, nothing differs from a run without the change.
 
 **Test.** `tests/unit/orchestrator/test_old_catalogs.py`, `tests/unit/orchestrator/test_witnesses.py`.
+
+**Outcome.** Closed: such a change takes effect, and has an unknown outcome. See [identities](../../design/identities.md).

@@ -24,3 +24,5 @@ Storing each position on a second disk before the acknowledgement is what `repli
 
 **Test.** `tests/unit/orchestrator/test_router_positions.py`, `tests/faults/test_forgotten_handoff.py`.
 The remainder is an expected failure.
+
+**Outcome.** A router without the feed reported only at its refresh, up to 120 s late, and now does so each second. The test for it had passed only because that router was still in its first poll. The proof for the rest is in [identities](../../design/identities.md).

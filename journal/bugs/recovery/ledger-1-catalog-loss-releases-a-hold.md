@@ -34,3 +34,5 @@ is in the state of a plain power loss with one server down. Holding there would 
 
 **Test.** `tests/unit/orchestrator/test_held_copies.py`, where the remainder is an expected failure, and the tests of a catalog loss in
 `tests/postgres/cutover/test_unknown_handoffs.py`.
+
+**Outcome.** A restarted source now holds its tenants until every server has confirmed a restarted catalog. Only a target that no reachable disk knows remains. See [identities](../../design/identities.md).

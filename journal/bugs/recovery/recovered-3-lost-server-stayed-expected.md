@@ -19,3 +19,5 @@ digest: after a second loss before the resume, or if a server that was down duri
 **Not covered.** The digest has names, not incarnations. A server that was added before the catalog saw any member's count is counted as before.
 
 **Test.** `tests/unit/orchestrator/test_absent_servers.py`, with an expected failure for each of those four cases.
+
+**Outcome.** A roster of random IDs replaces the digest, and all four expected failures pass. Only a removal that every other server missed still needs `--forget-absent-servers`. See [identities](../../design/identities.md).

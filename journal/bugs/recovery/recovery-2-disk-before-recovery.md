@@ -27,3 +27,5 @@ server unprotected, so it was reverted.
 
 **Test.** `tests/unit/orchestrator/test_old_catalogs.py`, `tests/unit/orchestrator/test_witnesses.py`.
 `test_old_catalog_confirms_no_creation_or_move` now stops the witnesses during its deletion, because it needs an undetected rollback.
+
+**Outcome.** A deletion without a witness now has an unknown outcome, and is delivered to one later. See [identities](../../design/identities.md).

@@ -31,3 +31,5 @@ A rebuild of the catalog sets that field too, because it confirms servers.
 looks like that of a member that was absent during a rebuild, which must be erased.
 
 **Test.** `tests/unit/orchestrator/test_replaced_catalogs.py`.
+
+**Outcome.** Closed: no catalog field makes a member erase a copy any more. See [identities](../../design/identities.md).

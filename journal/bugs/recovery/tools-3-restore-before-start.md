@@ -1,4 +1,4 @@
-# tools-3: After `catalog restore`, a member from before a rebuild stops its server (open)
+# tools-3: After `catalog restore`, a member from before a rebuild stops its server
 
 **Found by** the tester of the operator's tools, a model. The catalog was lost and restored while a rebuilt stand-in server was down, and one of its
 three members had a disk from before the rebuild. That member kept its directory, and the two others waited for it, as did the region's recovery.
@@ -10,3 +10,5 @@ does not copy them from the members, and it returns early if the versions are eq
 
 **Test.** `test_member_from_before_a_rebuild_rejoins_after_a_catalog_restore` in tests/unit/orchestrator/test_open_bugs.py is an expected failure.
 It passes if the server starts before the restore.
+
+**Outcome.** Closed: those fields are gone, and the member archives its directory. See [identities](../../design/identities.md) and `tests/unit/orchestrator/test_set_aside.py`.

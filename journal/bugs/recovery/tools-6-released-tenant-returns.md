@@ -18,3 +18,5 @@ servers in the witness's record. Both change the catalog and the ledger, and wer
 **Test.** `test_removed_tenant_does_not_return_with_a_disk_from_before_its_move` in tests/unit/orchestrator/test_open_bugs.py is an expected failure.
 It uses a deletion, because the simulated servers cannot release a tenant. Both attempts fail
 `test_deletion_after_a_move_does_not_remove_a_later_namesake` in tests/unit/orchestrator/test_witnesses.py.
+
+**Outcome.** Deletions and releases now record the tenant's random ID. The tenant returns only if every record of that is gone. See [identities](../../design/identities.md) and `tests/unit/orchestrator/test_witnesses.py`.

@@ -11,3 +11,5 @@ The refusal advised omitting `--api-url`, which was already omitted.
 address, and still serves its tenants. Accepting that answer was the bug [retest-2](ledger-3-running-postgres-declared-lost.md).
 
 **Test.** `test_server_that_accepts_no_login_can_be_declared_lost` in tests/postgres/recovery/test_recovery.py, an expected failure.
+
+**Outcome.** Closed: the hook `fence`, or the command itself, stops such an instance. See [fencing](../../design/fencing-before-discarding.md).

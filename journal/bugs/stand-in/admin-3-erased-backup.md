@@ -15,3 +15,5 @@ within the promises, so replicated servers still erase such a backup.
 **Cost.** A sole member with such a disk waits for an operator, even if its server has no tenants.
 
 **Tests.** tests/faults/test_disks_before_rebuild.py, with an expected failure for three members.
+
+**Outcome.** Closed: a member archives every copy that its own ledger has not deleted. See [identities](../../design/identities.md).

@@ -8,3 +8,5 @@
 - **Remainder.** A router that no reachable orchestrator hears from, or that has not refreshed yet, still writes to the deleted tenant, or to the old copy of one that was revived elsewhere. A server and a router that are cut off together see exactly an outage of the control plane, during which they must keep serving. So no protocol can stop them, and the runbook requires stopping the members.
 - **Rerun.** The original case, with a wait for the name, holds: the name was free after about 2 minutes, and the next write went to the new server. The lost server still acknowledged a write during that wait, and also after it if the app server was cut off too. Both are the remainder.
 - **Test.** `tests/faults/test_lost_server_routes.py`.
+
+**Outcome.** Closed: `declare-lost` needs a fence or a power-off, and the wait for the name is deleted. See [fencing](../../design/fencing-before-discarding.md) and `tests/unit/orchestrator/test_fencing.py`.

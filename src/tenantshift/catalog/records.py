@@ -33,6 +33,8 @@ class RegionRecord(Record, frozen=True, kw_only=True):
     expected_server_count: int = 0
     """As remembered by members, until their roster has as many names or moves are resumed."""
     moves_paused_reason: str | None = None
+    needs_review: bool = False  # Until `region resume`: a recovery may have lost cordons.
+    waived_boot_id: str | None = None  # In this boot, nothing waits for unconfirmed servers.
     pruned_epoch: int = 0  # a recovery could not learn which epochs up to this one were issued
 
 
@@ -161,7 +163,6 @@ class Placement(Record, frozen=True, kw_only=True, gc=False):
     revival_epoch: int | None = None  # a copy that is active at this epoch gets the route
     creation_error: tuple[str, str] | None = None  # code and message
     is_released: bool = False  # only in a tombstone: the tenant's database was kept
-    is_lost: bool = False  # only in a tombstone: the tenant's server was declared lost
     deletion: TenantDeletion | None = None  # only in a tombstone: proves which tenant has ended
 
 

@@ -38,6 +38,7 @@ from tenantshift.replication.wal_format import WalHeader
 
 WAL_PATH = "wal"
 ASSIGNMENT_PATH = "assignment"
+FENCE_PATH = "fenced"
 _PENDING_ASSIGNMENT_PATH = get_replacement_path(ASSIGNMENT_PATH)
 
 logger = structlog.get_logger()
@@ -82,8 +83,26 @@ class DataDirectory:
     async def write_assignment(self, assignment: ServerAssignment) -> None:
         await replace_file(self._disk, ASSIGNMENT_PATH, encode_envelope(assignment))
 
+    async def write_fence(self, incarnation: int) -> None:
+        await replace_file(self._disk, FENCE_PATH, encode_envelope(incarnation))
+
+    async def _check_fence(self, incarnation: int) -> None:
+        if FENCE_PATH not in self._disk.list_directory("."):
+            return
+        try:
+            fenced = decode_envelope(read_file(self._disk, FENCE_PATH), int, FENCE_PATH)
+        except CorruptDataError:
+            fenced = incarnation
+        if incarnation <= fenced:
+            raise RefusedError(
+                f"`declare-lost` has fenced this member in incarnation={fenced}. Repeat that "
+                f"command, or, to keep the server after its failure, delete the file {FENCE_PATH}"
+            )
+        await self._disk.remove_files([FENCE_PATH])
+
     async def prepare_incarnation(self, assignment: ServerAssignment) -> None:
         """Make the directory belong to `assignment.incarnation`. No copy is erased."""
+        await self._check_fence(assignment.incarnation)
         header = self._read_header()
         if header is None:
             await self._prepare_without_header(assignment)

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
 import structlog
@@ -23,10 +23,17 @@ from tenantshift.handoff.service import ServerService
 from tenantshift.handoff.state import LedgerState
 from tenantshift.protocol.data import RowRequest, RowResult
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import NotPrimaryError, RefusedError, TenantshiftError
+from tenantshift.protocol.errors import (
+    NotPrimaryError,
+    RefusedError,
+    StaleIncarnationError,
+    TenantshiftError,
+)
 from tenantshift.protocol.membership import (
     AssignmentReply,
     ConfigurationOrder,
+    FenceLostMember,
+    ForcedStart,
     Heartbeat,
     MemberReport,
     ServerAssignment,
@@ -34,13 +41,14 @@ from tenantshift.protocol.membership import (
 from tenantshift.protocol.network import Dispatcher, ForwardingDispatcher
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.resources import ServerResources
-from tenantshift.protocol.types import Redirect
+from tenantshift.protocol.types import LogPosition, Redirect
 from tenantshift.replication.control_plane import ControlPlaneClient, merge_assignment
 from tenantshift.replication.interfaces import Peer
 from tenantshift.replication.replica import Replica
 from tenantshift.replication.wal import DEFAULT_WAL_BYTES, DamagedWalError
 
 REOPEN_INTERVAL_SECONDS = 2.0
+FENCE_POLL_SECONDS = 0.01
 
 logger = structlog.get_logger()
 
@@ -93,6 +101,10 @@ class Member:
         self._limits_wakeup = Wakeup()
         self._rollback_order: ConfigurationOrder | None = None  # while a rollback is accepted
         self._closed_report = MemberReport()  # says why no incarnation is open
+        self._must_close = False
+        self._fence_lock = asyncio.Lock()
+        self._discarded_log: str | None = None  # describes it, until it is set aside
+        self.dispatcher.register(FenceLostMember, self._fence)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -176,6 +188,45 @@ class Member:
             self.incarnation.replica.observe_assignment(reply)
             self._limits_wakeup.notify()
 
+    async def _fence(self, request: FenceLostMember) -> None:
+        settings = self._settings
+        if (request.server, request.member) != (settings.server, settings.name):
+            raise StaleIncarnationError(f"this is member={settings.name}, not {request.member}")
+        if self._assignment and self._assignment.incarnation > request.incarnation:
+            raise StaleIncarnationError(f"incarnation={request.incarnation} has ended")
+        if request.is_probe:
+            return
+        async with self._fence_lock:
+            try:
+                await self._directory.write_fence(request.incarnation)
+            except OSError as error:
+                raise RefusedError(f"cannot store the fence: {error}") from None
+        self._close_incarnation()
+        while self.incarnation is not None:
+            await asyncio.sleep(FENCE_POLL_SECONDS)
+
+    def _close_incarnation(self) -> None:
+        """Also ends an incarnation that is being opened, before it serves."""
+        self._must_close = True
+        self._assignment_wakeup.notify()
+
+    def _get_forced_starts(self) -> tuple[ForcedStart, ...]:
+        return self._stored_assignment.forced_starts if self._stored_assignment else ()
+
+    def _observe_forced_starts(self, starts: Sequence[ForcedStart], log_end: LogPosition) -> None:
+        """Store `starts`. If one has left out this member's entries, set its directory aside."""
+        if self._assignment is None or self._must_close:
+            return
+        merged = tuple(dict.fromkeys([*self._assignment.forced_starts, *starts]))
+        ends = [start.log_end for start in starts if start.member == self._settings.name]
+        if ends and (kept_end := min(ends)) < log_end:
+            description = f"discarded-log-after-{kept_end}-through-{log_end}".replace(":", ".")
+            self._discarded_log = description
+            self._close_incarnation()
+        else:
+            self._assignment = replace(self._assignment, forced_starts=merged)
+            self._assignment_wakeup.notify()
+
     def _has_accepted_rollback(self) -> bool:
         return self._rollback_order is not None
 
@@ -215,6 +266,10 @@ class Member:
                 f"server {assignment.server} has no member {self._settings.name}; "
                 f"--name must be one of {', '.join(assignment.members)}"
             )
+        self._must_close = False
+        if self._discarded_log:  # The peers then repeat the forced start, which finds no entries.
+            await self._directory.set_aside(assignment, self._discarded_log)
+            self._discarded_log = None
         await self._directory.prepare_incarnation(assignment)
         if self._directory.read_assignment() is None:
             await self._store_assignment(assignment)
@@ -222,6 +277,7 @@ class Member:
         replica = Replica(own, assignment, self._environment, self._control_plane)
         replica.group.is_always_autonomous = self._settings.always_autonomous
         replica.group.has_accepted_rollback = self._has_accepted_rollback
+        replica.group.get_forced_starts = self._get_forced_starts
         service = ServerService(
             assignment.server,
             self._environment,
@@ -246,8 +302,9 @@ class Member:
         ledger = engine.store.ledger  # A snapshot replaces its `state`.
         replica.group.get_initialization_id = lambda: ledger.state.get_initialization_id()
         dispatcher = Dispatcher()
-        log = self._directory.open_log(engine)
-        replica.attach(resources.enter_context(log), engine, dispatcher)
+        log = resources.enter_context(self._directory.open_log(engine))
+        replica.attach(log, engine, dispatcher)
+        replica.group.on_forced_starts = lambda starts: self._observe_forced_starts(starts, log.end)
         self._control_plane.register_handlers(dispatcher)
         service.register_handlers(dispatcher)
         engine.register_handlers(dispatcher)
@@ -281,8 +338,10 @@ class Member:
                 task.cancel()
 
     async def _store_assignments(self, incarnation_number: int) -> None:
-        """Keep the stored assignment current, and return when the incarnation has ended."""
+        """Keep the stored assignment current, and return when the incarnation must close."""
         while self._assignment and self._assignment.incarnation == incarnation_number:
+            if self._must_close:
+                return
             if self._assignment != self._stored_assignment:
                 try:
                     await self._store_assignment(self._assignment)

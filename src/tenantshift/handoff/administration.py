@@ -147,7 +147,7 @@ class Administration:
             records.CatalogBootFenced(request.identity, request.previous_boot_id, request.boot_id)
         )
         state = self._primary.state
-        return CatalogFence(state.catalog_boot_id, state.catalog)
+        return CatalogFence(state.catalog_boot_id, state.catalog, state.server_id)
 
     async def adopt_catalog(self, request: AdoptCatalog) -> ServerInventory:
         await self._primary.commit(

@@ -14,7 +14,7 @@ from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.handoff.state import LedgerState
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.membership import LedgerVerdict
-from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.problems import HANDOFF_UNKNOWN, Problem
 from tenantshift.protocol.types import CopyId
 
 POLL_INTERVAL_SECONDS = 0.25
@@ -56,14 +56,14 @@ class HeldCopies:
     def _build_problem(self, tenant: str) -> Problem:
         if self._may_lack_moves:
             return Problem(
-                kind="handoff_unknown",
+                kind=HANDOFF_UNKNOWN,
                 message=f"the server has restarted and holds {len(self._copies)} tenant(s), "
                 "because the catalog is incomplete and its disk may lack their handoffs",
-                next_step="start every server. Otherwise declare it lost, or if the catalog does "
-                "not list it, run `tenantshift region resume --forget-absent-servers`",
+                next_step="start every server, or declare it lost. To continue without an absent "
+                "one, run `tenantshift region resume --forget-absent-servers`",
             )
         return Problem(
-            kind="handoff_unknown",
+            kind=HANDOFF_UNKNOWN,
             message=f"the source of tenant {tenant} has restarted during its move, and only the "
             "target knows whether it was handed off",
             next_step="start the move's target, or declare it lost",

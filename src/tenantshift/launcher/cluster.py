@@ -37,7 +37,7 @@ from tenantshift.launcher.state import (
 from tenantshift.protocol.admin import RegionView, ServerView
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError, RefusedError
 from tenantshift.protocol.postgres import OWNER_ROLE
-from tenantshift.protocol.problems import ASYNCHRONOUS_COMMITS
+from tenantshift.protocol.problems import ASYNCHRONOUS_COMMITS, HANDOFF_UNKNOWN
 from tenantshift.protocol.types import ServerState
 from tenantshift.runtime.admin_client import AdminClient
 from tenantshift.runtime.admin_transport import HttpTransport
@@ -65,7 +65,7 @@ class Cluster:
         self.file = _build_cluster_file(state, deployment)
         self._processes: dict[str, psutil.Process] = {}
         self._start_times: dict[str, float] = {}  # of the processes that this object started
-        self._recovery_deadline = self._fallback_time = math.inf
+        self._recovery_deadline = self._fallback_time = self._hold_deadline = math.inf
         self.is_changing_addresses = False
         """Members on other hosts may be unable to become healthy before their own `restart`."""
         self.tolerated_problem: str | None = None
@@ -232,6 +232,7 @@ class Cluster:
         self._fallback_time = time.monotonic() + FALLBACK_DELAY_SECONDS
         for server in servers:
             yield from _poll_check(self._check_server, server)
+        self._hold_deadline = time.monotonic() + FALLBACK_DELAY_SECONDS
         for record in records:
             if record.role in (ProcessRole.ORCHESTRATOR, ProcessRole.CATALOG):
                 yield from _poll_check(self._check_region, record)
@@ -286,7 +287,11 @@ class Cluster:
         return all(member.healthy and member.name in view.in_sync for member in members)
 
     def _check_region(self, record: ProcessRecord) -> str | None:
-        return self._clients[record.region].get("/v1/region", RegionView).recovery_reason
+        """Restarted servers hold their tenants until all have confirmed a restarted catalog."""
+        view = self._clients[record.region].get("/v1/region", RegionView)
+        holds = (p.message for p in view.problems if p.kind == HANDOFF_UNKNOWN and not p.subject)
+        is_waiting = time.monotonic() < self._hold_deadline
+        return view.recovery_reason or (next(holds, None) if is_waiting else None)
 
 
 def _poll_check(check: Callable[[T], str | None], subject: T) -> Iterator[str]:

@@ -181,6 +181,20 @@ def add_server(deployment: Deployment, server: ServerConfig) -> None:
         check_topology(deployment.fleet)
 
 
+def stop_whole_server(state: StateDirectory, name: str) -> bool:
+    """Stop every process of server `name`, or return False if this host does not run them all."""
+    with state.acquire_lock():
+        config = next((s for s in read_deployment(state).fleet.servers if s.name == name), None)
+        cluster_file = state.read_cluster_file()
+        has_remote_process = any(item.server == name for item in cluster_file.remote_processes)
+        if config is None or config.connection_string or has_remote_process:
+            return False
+        names = [record.name for record in cluster_file.processes if record.server == name]
+        state.mark_stopped(names)
+        stop_named_processes(state, names)
+        return True
+
+
 def remove_server(state: StateDirectory, deployment: Deployment, name: str) -> None:
     """Stop the server's local members, and move their data directories aside."""
     members = [record for record in state.read_cluster_file().processes if record.server == name]

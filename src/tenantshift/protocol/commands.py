@@ -353,6 +353,7 @@ class GetCatalogVersion(ServerRequest[CatalogVersion | None], frozen=True):
 class CatalogFence(Struct, frozen=True):
     boot_id: str | None  # the only boot whose commands the server accepts; None: any
     catalog: CatalogVersion | None  # the latest decision that the server has acted on
+    server_id: str | None = None  # as in its ledger
 
 
 class FenceCatalogBoot(ServerRequest[CatalogFence], frozen=True):

@@ -73,6 +73,14 @@ class ReplicaConfiguration(Struct, frozen=True, array_like=True):
         return self.generation, self.version
 
 
+class ForcedStart(Struct, frozen=True, array_like=True):
+    """The primary of `generation` continued from `log_end`, without having heard from `member`."""
+
+    member: str
+    generation: int
+    log_end: LogPosition
+
+
 class ServerAssignment(Struct, frozen=True, kw_only=True):
     """What the catalog records about a server. Members persist it, so it survives the catalog."""
 
@@ -87,6 +95,7 @@ class ServerAssignment(Struct, frozen=True, kw_only=True):
     """The version of the server's record. None while it is unconfirmed after a catalog restart."""
     server_count: int = 0  # of the region, which determines the heartbeat interval
     server_id: str | None = field(default=None, name="first_identity")  # see `ServerRecord`
+    forced_starts: tuple[ForcedStart, ...] = ()  # only members know them, not the catalog
 
     def is_successor_of(self, stored: "ServerAssignment") -> bool:
         """Whether this is a later incarnation of the server of `stored`, and not of a namesake."""
@@ -152,10 +161,27 @@ class RefreshAssignment(Request[None], frozen=True):
     """From an orchestrator to a member: send a heartbeat now. It only saves time."""
 
 
+class GetWaitId(Request[tuple[int, int]], frozen=True):
+    """From an operator to a member: identify its current start, and the generation of its log."""
+
+
 class ForceStart(Request[bool], frozen=True):
     """From an operator to a member: stop waiting for members or files. Replies if it was."""
 
     server: str
+    wait_id: tuple[int, int]  # keeps a delayed request from ending a later wait
+
+
+class FenceLostMember(Request[None], frozen=True, kw_only=True):
+    """From an operator to a stand-in member: never serve `incarnation` again.
+
+    The reply follows once the member has stopped, and has stored that durably.
+    """
+
+    server: str
+    member: str
+    incarnation: int
+    is_probe: bool = False  # only check that the member answers
 
 
 class ReadAssignment(Request[AssignmentReply], frozen=True):

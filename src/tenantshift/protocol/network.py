@@ -87,7 +87,7 @@ class Dispatcher:
 
 
 class ForwardingDispatcher(Dispatcher):
-    """Serves handlers that are replaced while the process runs. `get_current` may refuse."""
+    """Serves its own handlers, and others that are replaced. `get_current` may refuse."""
 
     def __init__(self, get_current: Callable[[], Dispatcher]) -> None:
         super().__init__()
@@ -96,4 +96,6 @@ class ForwardingDispatcher(Dispatcher):
     def dispatch(
         self, method_name: str, body: bytes | memoryview, has_cluster_token: bool = True
     ) -> Awaitable[Any]:
+        if method_name in self._methods:
+            return super().dispatch(method_name, body, has_cluster_token)
         return self._get_current().dispatch(method_name, body, has_cluster_token)

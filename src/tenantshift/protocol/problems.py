@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 ASYNCHRONOUS_COMMITS = "asynchronous_commits"
+HANDOFF_UNKNOWN = "handoff_unknown"
 MOVE_STALLED = "move_stalled"
 STANDBY_MISSING = "standby_missing"
 

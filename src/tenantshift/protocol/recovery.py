@@ -16,6 +16,13 @@ from tenantshift.protocol.admin import (
     View,
     Windows,
 )
+from tenantshift.protocol.errors import RefusedError
+
+
+class NotFencedError(RefusedError):
+    """A server that was to be declared lost may still acknowledge writes."""
+
+    code = "not_fenced"
 
 
 class ServerBackup(Input, frozen=True, kw_only=True):
@@ -75,13 +82,15 @@ class LossReport(View, frozen=True, kw_only=True):
 class LossDeclaration(Input, frozen=True, kw_only=True):
     """Confirms a `LossReport`. It is refused if the server has other tenants by now.
 
-    It is also refused while PostgreSQL answers at one of the server's addresses, unless
-    `is_postgres_checked` states that no primary there has the server's data.
+    Each member must acknowledge a fence, or the hook `fence` must succeed. Two statements replace
+    that: `is_powered_off`, that the silent members and PostgreSQL instances are stopped for good,
+    and `is_postgres_checked`, that every instance answers and no primary has the server's data.
     """
 
     incarnation: PositiveCount
     tenants: list[Name]
     is_postgres_checked: bool = False
+    is_powered_off: bool = False
 
 
 class CopyQuery(Input, frozen=True, kw_only=True):

@@ -52,7 +52,7 @@ def merge_assignment(
     if is_stale:
         server_count = max(known.server_count, received.server_count)
         return replace(known, configuration=configuration, server_count=server_count)
-    return replace(received, configuration=configuration)
+    return replace(received, configuration=configuration, forced_starts=known.forced_starts)
 
 
 def _get_max_retry_delay(heartbeat: Heartbeat, error: TenantshiftError, random: Random) -> float:

@@ -1,14 +1,15 @@
 """What a member knows about its server, and how it reaches the other members."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 
-from tenantshift.protocol.errors import StaleIncarnationError, UnreachableError
+from tenantshift.protocol.errors import StaleIncarnationError, UnavailableError, UnreachableError
 from tenantshift.protocol.membership import (
     EMPTY_ORDER,
     AssignmentReply,
     ConfigurationOrder,
+    ForcedStart,
     ReplicaConfiguration,
 )
 from tenantshift.protocol.network import Network, ReplyT, Request
@@ -41,6 +42,8 @@ class ReplicaGroup:
     get_initialization_id: Callable[[], str | None] = lambda: None
     """An empty catalog can initialize an incarnation again, whose log reuses the positions."""
     foreign_members: set[str] = field(default_factory=set)  # They have another initialization.
+    get_forced_starts: Callable[[], tuple[ForcedStart, ...]] = tuple  # only the stored ones
+    on_forced_starts: Callable[[Sequence[ForcedStart]], None] = lambda starts: None
 
     def get_peer_names(self) -> list[str]:
         return [name for name in self.members if name != self.own.name]
@@ -64,7 +67,8 @@ class ReplicaGroup:
             self.on_configuration()
 
     def build_envelope(self, recipient: str) -> Envelope:
-        return Envelope(self.own, recipient, self.incarnation, self.get_initialization_id())
+        initialization_id, starts = self.get_initialization_id(), self.get_forced_starts()
+        return Envelope(self.own, recipient, self.incarnation, initialization_id, starts)
 
     def accept_envelope(self, envelope: Envelope) -> None:
         """Refuse a request that is meant for another member, and learn the sender's address."""
@@ -81,6 +85,17 @@ class ReplicaGroup:
             )
         self.foreign_members.discard(envelope.sender.name)
         self.addresses[envelope.sender.name] = envelope.sender.rpc_address
+        if envelope.forced_starts != (stored := self.get_forced_starts()):
+            self._check_forced_starts(envelope, stored)
+
+    def _check_forced_starts(self, envelope: Envelope, stored: tuple[ForcedStart, ...]) -> None:
+        """A member that a forced start left out must set its later entries aside first."""
+        if unknown := [start for start in envelope.forced_starts if start not in stored]:
+            self.on_forced_starts(unknown)
+            raise UnavailableError(f"member={self.own.name} has not stored a forced start yet")
+        sender = envelope.sender.name
+        if any(s.member == sender and s not in envelope.forced_starts for s in stored):
+            raise UnavailableError(f"member={sender} has not stored a forced start yet")
 
     def call_member(
         self, name: str, request: Request[ReplyT], timeout_seconds: float

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.membership import ConfigurationOrder, ReplicaConfiguration
+from tenantshift.protocol.membership import ConfigurationOrder, ForcedStart, ReplicaConfiguration
 from tenantshift.protocol.network import Request
 from tenantshift.protocol.types import LogPosition
 from tenantshift.replication.interfaces import Peer
@@ -29,6 +29,7 @@ class Envelope(Struct, frozen=True, array_like=True, gc=False):
     recipient: str
     incarnation: int
     initialization_id: str | None = None  # as in `ReplicaGroup`
+    forced_starts: tuple[ForcedStart, ...] = ()  # as stored on the sender's disk
 
 
 class AutonomyNotice(Struct, frozen=True, array_like=True, gc=False):
@@ -99,6 +100,7 @@ class LogSummary(Struct, frozen=True):
     revoked_order: ConfigurationOrder
     is_autonomous: bool
     boot_id: int
+    skipped_members: tuple[str, ...] = ()  # `required_end` omits their logs, after `force-start`
 
 
 class FenceMember(Request[LogSummary | None], frozen=True):

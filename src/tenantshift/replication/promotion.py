@@ -1,15 +1,19 @@
 """What a member must check between its promotion and its first log entry."""
 
+import asyncio
 import contextlib
 from collections import deque
 from collections.abc import Collection
 
 from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.membership import ReadAssignment
+from tenantshift.protocol.membership import ForcedStart, ReadAssignment, ReplicaConfiguration
 from tenantshift.replication import rules
 from tenantshift.replication.election import PROBE_TIMEOUT_SECONDS, probe_members
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.messages import FenceMember, LogSummary
+
+STORE_POLL_SECONDS = 0.02
+STORE_POLL_COUNT = 100
 
 
 async def validate_promotion(
@@ -23,11 +27,35 @@ async def validate_promotion(
     configuration, logs = group.configuration, {group.own.name: own_log}
     if not await _fence_members(group, logs, suspects, is_self_promoted):
         return False
+    if not await _is_promotion_current(group, configuration, logs, is_self_promoted):
+        return False
+    skipped = {name for log in logs.values() for name in log.skipped_members} - logs.keys()
+    starts = [ForcedStart(name, configuration.generation, own_log.end) for name in sorted(skipped)]
+    return await _store_forced_starts(group, starts)
+
+
+async def _store_forced_starts(group: ReplicaGroup, starts: list[ForcedStart]) -> bool:
+    """Return False if the disk fails. No entry may precede this, or it could replace another."""
+    for _ in range(STORE_POLL_COUNT):
+        if set(starts).issubset(group.get_forced_starts()):
+            return True
+        group.on_forced_starts(starts)
+        await asyncio.sleep(STORE_POLL_SECONDS)
+    return False
+
+
+async def _is_promotion_current(
+    group: ReplicaGroup,
+    configuration: ReplicaConfiguration,
+    logs: dict[str, LogSummary],
+    is_self_promoted: bool,
+) -> bool:
     if is_self_promoted:
         if rules.has_autonomous_quorum(logs.values(), len(group.members)):
             return True
         replies = await probe_members(group, group.get_peer_names())
-        later = {name: reply.log for name, reply in replies.items()} | {group.own.name: own_log}
+        later = {name: reply.log for name, reply in replies.items()}
+        later[group.own.name] = logs[group.own.name]
         return rules.is_revocation_complete(logs, later)
     try:
         reply = await group.call_orchestrator(ReadAssignment(group.server))

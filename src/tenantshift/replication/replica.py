@@ -11,6 +11,7 @@ from tenantshift.protocol.errors import NotPrimaryError, UnavailableError
 from tenantshift.protocol.membership import (
     AssignmentReply,
     ForceStart,
+    GetWaitId,
     MemberReport,
     ReplicaConfiguration,
     ServerAssignment,
@@ -81,6 +82,7 @@ class Replica:
         dispatcher.register(messages.FenceMember, self._standby.fence_member)
         dispatcher.register(messages.ProbeMember, self._answer_probe)
         dispatcher.register(messages.WatchPrimary, self._answer_watch)
+        dispatcher.register(GetWaitId, self._get_wait_id)
         dispatcher.register(ForceStart, self._force_start)
         dispatcher.register(ProbePrimary, self._identify_primary)
 
@@ -236,8 +238,12 @@ class Replica:
             standby.apply_event(SyncEvent.FILES_ACCEPTED)
         return standby.is_ready
 
+    async def _get_wait_id(self, _: GetWaitId) -> tuple[int, int]:
+        return self._boot_id, self._log.end.generation
+
     async def _force_start(self, request: ForceStart) -> bool:
-        if request.server != self.group.server:
+        wait_id = await self._get_wait_id(GetWaitId())
+        if (request.server, request.wait_id) != (self.group.server, wait_id):
             return False
         if self._restart.problem is not None:
             await self._restart.skip_absent_members()

@@ -102,6 +102,8 @@ class Restart:
             end = max([self._log.end, *(probe.log.end for probe in replies.values())])
             fences = [probe.fenced_generation for probe in replies.values()]
             standby.required_end, standby.trusted_order = end, None
+            peer_names = self._group.get_peer_names()
+            standby.skipped_members = tuple(name for name in peer_names if name not in replies)
             known_generation = max(self._disk_generation, self._group.configuration.generation)
             standby.raise_generation(max(known_generation, end.generation, *fences))
 

@@ -57,6 +57,7 @@ class Standby:
         """The catalog's confirmation on which `generation` relies, until the member catches up."""
         self.last_contact_time = -math.inf  # plus `IDLE_DELAY_SECONDS` if the primary is idle
         self._installation: asyncio.Task[None] | None = None
+        self.skipped_members: tuple[str, ...] = ()  # as in `LogSummary`
         self._group = group
         self._log = log
         self._state_machine = state_machine
@@ -91,6 +92,7 @@ class Standby:
             self._catch_up_target = None
         elif self.state is SyncState.APPLYING:
             self.required_end, self.trusted_order = EMPTY_LOG_POSITION, None
+            self.skipped_members = ()
         elif self.state is SyncState.REPAIRING:
             self._state_machine.notify_caught_up()
         elif self.state is SyncState.READY:
@@ -123,6 +125,7 @@ class Standby:
             self._group.revoked_order,
             self._group.is_autonomous,
             self._boot_id,
+            self.skipped_members,
         )
 
     def has_generation_bound(self) -> bool:

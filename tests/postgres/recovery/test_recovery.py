@@ -1,11 +1,13 @@
 """PostgreSQL servers and catalogs that come back old, empty or not at all."""
 
+import asyncio
 import contextlib
 import signal
 import time
 
 import pytest
 
+from tenantshift.runtime.postgres_probe import probe_postgres
 from tenantshift.verification.admin_client import ControlPlaneUnavailableError
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import (
@@ -96,13 +98,10 @@ def test_retired_copy_is_revived_when_the_target_is_lost(cluster):
     assert_nothing_leaked(cluster)
 
 
-@pytest.mark.parametrize("condition", ["unhealthy", "recent_heartbeat", "rejected_login"])
+@pytest.mark.parametrize("condition", ["unhealthy", "recent_heartbeat"])
 def test_running_server_without_agents_cannot_be_declared_lost(cluster, condition):
     for index in range(2):
         cluster.get_process(f"db-0-{index}").kill()
-    if condition == "rejected_login":
-        with connect_to_server(cluster, "db-0") as connection:
-            connection.execute("ALTER ROLE CURRENT_USER PASSWORD 'changed'")
     if condition != "recent_heartbeat":
         wait_until(lambda: not cluster.get_servers()["db-0"]["healthy"], "db-0 is unhealthy")
     declaration = ("server", "declare-lost", "db-0", "--yes")
@@ -115,12 +114,12 @@ def test_running_server_without_agents_cannot_be_declared_lost(cluster, conditio
     wait_until(lambda: cluster.run_command(*declaration).returncode == 0, "db-0 is declared lost")
 
 
-@pytest.mark.xfail(reason="witness-2", strict=True, raises=AssertionError)
 def test_server_that_accepts_no_login_can_be_declared_lost(cluster):
     for index in range(2):
         cluster.get_process(f"db-0-{index}").kill()
     rules = cluster.get_process("db-0-postgres-0").data_directory / "pg_hba.conf"
     with connect_to_server(cluster, "db-0") as connection:
+        port = connection.info.port
         rules.write_text("host all all all reject\n")
         load_time = fetch_value(connection, "SELECT pg_conf_load_time(), pg_reload_conf()")
         query = "SELECT pg_conf_load_time() > %s"
@@ -130,6 +129,7 @@ def test_server_that_accepts_no_login_can_be_declared_lost(cluster):
     result = cluster.run_command("server", "declare-lost", "db-0", "--yes")
 
     assert result.returncode == 0, result.stderr
+    assert not asyncio.run(probe_postgres("127.0.0.1", port))
 
 
 @pytest.mark.parametrize("remedy", ["stop", "erase"])
@@ -151,13 +151,14 @@ def test_api_cannot_declare_a_running_server_without_agents_lost(cluster, remedy
         return "still runs" in result.stderr
 
     wait_until(is_refused, "an orchestrator finds the running server")
+    assert "is not powered off" in cluster.run_command(*remote, "--powered-off").stderr
 
     if remedy == "stop":
         cluster.get_process("db-0-postgres-0").kill()
     else:
         with connect_to_server(cluster, "db-0") as connection:
             connection.execute("DROP SCHEMA tenantshift CASCADE")
-    command = remote if remedy == "stop" else local
+    command = (*remote, "--powered-off") if remedy == "stop" else local
     wait_until(lambda: cluster.run_command(*command).returncode == 0, "db-0 is declared lost")
 
 

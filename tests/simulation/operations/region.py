@@ -109,7 +109,7 @@ class Region(Fleet):
         return self.call_admin(lambda api: api.servers.update_server(name, update))
 
     def declare_lost(self, name, tenants):
-        declaration = LossDeclaration(incarnation=1, tenants=tenants)
+        declaration = LossDeclaration(incarnation=1, tenants=tenants, is_powered_off=True)
         return self.call_admin(lambda api: declare_server_lost(api.core, name, declaration))
 
     async def get_server_fields(self, field):

@@ -1,7 +1,6 @@
 """The disk of db-0 may lack the handoff of t0, its target db-1 is down, and the catalog fails."""
 
 import asyncio
-import itertools
 
 import pytest
 
@@ -16,8 +15,6 @@ from tests.unit.orchestrator.test_old_disks import (
     replace_disk,
 )
 
-NO_RECORD_OF_THE_MOVE = pytest.mark.xfail(reason="ledger-1", strict=True, raises=AssertionError)
-
 
 async def check_every_tenant_held(region):
     """Nothing that runs can tell t3 from t0, whose export the disk may lack."""
@@ -28,15 +25,9 @@ async def check_every_tenant_held(region):
     assert (problem.server, "holds 2 tenant" in problem.message) == ("db-0", True)
 
 
-@pytest.mark.parametrize(
-    ("step", "is_held_first", "is_catalog_empty"),
-    [
-        *itertools.product(["before_freeze"], [False, True], [False, True]),
-        *itertools.product(["before_export_started"], [True], [False, True]),
-        ("before_export_started", False, True),
-        pytest.param("before_export_started", False, False, marks=NO_RECORD_OF_THE_MOVE),
-    ],
-)
+@pytest.mark.parametrize("step", ["before_freeze", "before_export_started"])
+@pytest.mark.parametrize("is_held_first", [False, True])
+@pytest.mark.parametrize("is_catalog_empty", [False, True])
 @simulate
 async def test_catalog_that_lacks_the_move_releases_no_copy(
     region, step, is_held_first, is_catalog_empty

@@ -360,7 +360,8 @@ async def test_backup_does_not_restore_a_deleted_tenant_of_a_rebuilt_server(regi
     await region.wait_for_recovery()
     await asyncio.sleep(5)  # Virtual time, in which each orchestrator starts its next session.
 
-    await region.call_with_core(backup.restore_backup_page, page)
+    # The recovery that the restore starts can end the session before the commit's reply.
+    await region.fleet.retry_admin_call(lambda api: backup.restore_backup_page(api.core, page))
 
     await region.wait_for_recovery()
     assert "t1" not in await region.list_routes()

@@ -7,7 +7,6 @@ import pytest
 from tenantshift.protocol.errors import TenantshiftError
 from tests.simulation.disk import VirtualDisk
 from tests.unit.orchestrator.region import simulate
-from tests.unit.orchestrator.test_recovery import declare_lost
 
 
 async def count_acknowledged_writes(region, attempt_count=30):
@@ -19,19 +18,6 @@ async def count_acknowledged_writes(region, attempt_count=30):
             continue
         write_count += 1
     return write_count
-
-
-@pytest.mark.xfail(reason="history-16", strict=True, raises=AssertionError)
-@simulate
-async def test_server_that_is_declared_lost_while_it_runs_acknowledges_no_write(region):
-    await count_acknowledged_writes(region)  # Each router caches the route.
-    names = [node.name for node in region.fleet.orchestrators]
-    region.fleet.network.blocked_links = {
-        link for name in names for link in (("db-0-0", name), (name, "db-0-0"))
-    }
-    await declare_lost(region, "db-0")
-    await asyncio.sleep(10)
-    assert await count_acknowledged_writes(region) == 0
 
 
 @pytest.mark.xfail(reason="journal 21", strict=True, raises=AssertionError)

@@ -14,9 +14,8 @@ from tests.unit.orchestrator.region import simulate
 
 async def declare_lost(region, server):
     for node in region.get_nodes(server):
-        region.fleet.checker.ended_copies.update(
-            node.member.incarnation.engine.store.ledger.state.copies
-        )
+        if incarnation := node.member.incarnation:
+            region.fleet.checker.ended_copies.update(incarnation.engine.store.ledger.state.copies)
     report = await region.call_with_core(lost_server.build_loss_report, server)
     names = [tenant.name for tenant in report.tenants]
     declaration = LossDeclaration(incarnation=report.incarnation, tenants=names)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tenantshift.orchestrator.recovery import backup
 from tenantshift.orchestrator.recovery.reconstruction import Reconstruction
 from tenantshift.orchestrator.recovery.unexpected_copies import revive_unexpected_copy
+from tenantshift.orchestrator.workflows.tenant import DeletionWitnessWorkflow
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import OutcomeUnknownError
 from tenantshift.protocol.types import CopyId
@@ -224,12 +225,21 @@ async def test_unwitnessed_deletion_is_stored_once_another_server_answers(region
     assert "t3" not in await region.list_routes()
 
 
-@pytest.mark.parametrize("evidence", ["witness", "backup", "none"])
+@pytest.mark.parametrize(
+    "evidence",
+    [
+        "witness",
+        "backup",
+        pytest.param(
+            "none", marks=pytest.mark.xfail(reason="tools-6", strict=True, raises=AssertionError)
+        ),
+    ],
+)
 @simulate
 async def test_deleted_tenant_does_not_return_with_a_disk_from_before_its_move(
     region, evidence, monkeypatch
 ):
-    """tools-6. A release leaves the same records. The case "none" shows that they are needed."""
+    """tools-6. A release leaves the same records."""
     await asyncio.sleep(3)
     snapshot = region.get_nodes("db-0")[0].snapshot_disk()
     await region.move_tenant()
@@ -249,20 +259,33 @@ async def test_deleted_tenant_does_not_return_with_a_disk_from_before_its_move(
         await restore_backup(region, page)
     replace_disk(region, "db-0", snapshot)
     await asyncio.sleep(30)
-    assert ("t0" in await region.list_routes()) == (evidence == "none")
-    if evidence != "none":
-        await wait_for_problems(region, ("kept_copy", "t0"))
+    assert "t0" not in await region.list_routes()
+    await wait_for_problems(region, ("kept_copy", "t0"))
 
 
+@pytest.mark.parametrize(
+    "is_witnessed_later",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(reason="journal 39", strict=True, raises=AssertionError)
+        ),
+    ],
+)
 @simulate
-async def test_retired_copy_does_not_block_a_drain_after_a_deletion_without_a_witness(region):
+async def test_retired_copy_does_not_block_a_drain_after_a_deletion_without_a_witness(
+    region, is_witnessed_later, monkeypatch
+):
+    if not is_witnessed_later:
+        monkeypatch.setattr(DeletionWitnessWorkflow, "run_step", lambda *_: asyncio.sleep(1))
     await region.call("tenants.delete_tenant", "t1")  # The rebuild will have no target for it.
     await region.kill_during_move("server.after_import_activated", "db-0", "db-2")
     await region.wait_for_tenant("t0", server="db-1")
     await region.delete_without_witness("t0")
     await region.call("operations.submit_operation", "rebuild", admin.RebuildSpec(servers=["db-1"]))
     await region.wait_for_server("db-1", healthy=True, incarnation=2, state="active")
-    await region.wait_for("tenants.delete_tenant", "t0")  # The new incarnation is the witness.
+    if is_witnessed_later:
+        await region.wait_for("tenants.delete_tenant", "t0")  # The new incarnation is the witness.
     region.restart_catalog(None)
     region.start("db-0", "db-2")
     await region.wait_for_recovery()

@@ -139,6 +139,9 @@ class Member:
         environment = Environment(network, self.server.random)
         replica = Replica(Peer(self.name, self.name), self.assignment, environment, control_plane)
         replica.group.is_always_autonomous = self.server.is_always_autonomous
+        forced_starts = []  # `Member` stores them, and sets a discarded log aside.
+        replica.group.get_forced_starts = lambda: tuple(dict.fromkeys(forced_starts))
+        replica.group.on_forced_starts = forced_starts.extend
         dispatcher = Dispatcher()
         replica.attach(log, self.state_machine, dispatcher)
         network.listen(self.name, self.process, dispatcher)

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.membership import ForceStart, ReadAssignment
+from tenantshift.protocol.membership import ForceStart, GetWaitId, ReadAssignment
 from tenantshift.protocol.types import EMPTY_LOG_POSITION
 from tenantshift.replication import rules
 from tests.simulation.disk import Volume
@@ -19,6 +19,14 @@ from tests.unit.replication.test_rules import (
     promote_without_commit,
     run_at_reply,
 )
+
+
+async def force_start(simulation, member, **overrides):
+    def call(request):
+        return member.process.context.run(simulation.network.call, member.name, request, 5)
+
+    fields = {"server": member.replica.group.server, "wait_id": await call(GetWaitId())}
+    return await call(ForceStart(**fields | overrides))
 
 
 async def commit_without_member(server, member):
@@ -164,10 +172,9 @@ async def force_start_beside_old_disk(server, is_promoted=False):
     removed.restart()
     server.network.blocked_links.clear()
     await asyncio.sleep(5)
-    request = ForceStart(remaining.replica.group.server)
     for member in (removed, remaining):
         with contextlib.suppress(RefusedError):
-            await member.process.context.run(server.network.call, member.name, request, 5)
+            await force_start(server, member)
     await exercise_members(server, [removed, remaining])
     assert "force-start" not in remaining.get_report().problem
     primary.start()
@@ -326,11 +333,9 @@ def test_forced_start_resumes_two_members_after_a_power_loss():
             member.restart()
         await asyncio.sleep(5)
         for member in standbys:
-            request = ForceStart(member.replica.group.server)
-            assert not await member.process.context.run(
-                server.network.call, member.name, ForceStart("other"), 1
-            )
-            assert await member.process.context.run(server.network.call, member.name, request, 1)
+            assert not await force_start(server, member, server="other")
+            assert not await force_start(server, member, wait_id=(0, 0))
+            assert await force_start(server, member)
         assert await server.measure_write_outage() < 5
 
     run_scenario(scenario)

@@ -7,12 +7,14 @@ from types import NoneType
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from tenantshift.cli.backup_file import read_backup, write_backup
 from tenantshift.cli.commands.membership import stop_local_server
 from tenantshift.cli.formatting import format_count
 from tenantshift.cli.parameters import ServerArgument, ServersArgument, YesOption, parse_copy_name
 from tenantshift.cli.session import CommandSession
+from tenantshift.launcher.deployment import stop_whole_server
 from tenantshift.protocol.admin import ServerView, TenantView
 from tenantshift.protocol.errors import (
     InvalidRequestError,
@@ -21,7 +23,13 @@ from tenantshift.protocol.errors import (
     TenantshiftError,
     UnavailableError,
 )
-from tenantshift.protocol.recovery import BackupPage, CopyQuery, LossDeclaration, LossReport
+from tenantshift.protocol.recovery import (
+    BackupPage,
+    CopyQuery,
+    LossDeclaration,
+    LossReport,
+    NotFencedError,
+)
 from tenantshift.protocol.types import CopyId, DriverName, ServerState
 from tenantshift.runtime.admin_client import AdminClient
 
@@ -76,7 +84,9 @@ def force_start(session: CommandSession, names: ServersArgument, yes: YesOption 
     """Start servers that wait for an absent member, or for a table that no member has intact.
 
     It is refused unless two in-sync members are running. It can lose acknowledged writes only if
-    both the catalog and one of them came back with an old disk. A script must pass --yes.
+    both the catalog and one of them came back with an old disk. The absent member then sets its
+    data aside when it returns, and `status` names the discarded log positions. A script must pass
+    --yes.
     """
     groups = session.fleet.group_servers(names)
     session.confirm_data_loss(
@@ -101,12 +111,17 @@ def declare_server_lost(
     session: CommandSession,
     name: ServerArgument,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only list the tenants.")] = False,
+    powered_off: Annotated[
+        bool,
+        typer.Option("--powered-off", help="You have powered off its hosts that do not answer."),
+    ] = False,
     yes: YesOption = False,
 ) -> None:
     """Remove a permanently lost server, and delete the tenants that only it had.
 
     A tenant that was moving continues from its copy on the other server, if that is complete.
-    Make sure that no member of the server can run again. A script must pass --yes.
+    Each member must acknowledge a fence first. Otherwise the hook `fence` runs, or this command
+    stops a server whose processes are all on this host. A script must pass --yes.
     """
     client, server = session.fleet.find_server(name)
     report = client.get(f"/v1/servers/{name}/loss", LossReport)
@@ -118,9 +133,18 @@ def declare_server_lost(
     is_checked = _refuse_running_postgres(session, server)
     names = [tenant.name for tenant in report.tenants]
     declaration = LossDeclaration(
-        incarnation=report.incarnation, tenants=names, is_postgres_checked=is_checked
+        incarnation=report.incarnation,
+        tenants=names,
+        is_postgres_checked=is_checked,
+        is_powered_off=powered_off,
     )
-    client.call("POST", f"/v1/servers/{name}/loss", NoneType, declaration)
+    try:
+        client.call("POST", f"/v1/servers/{name}/loss", NoneType, declaration)
+    except NotFencedError:
+        if session.api_url or not stop_whole_server(session.state, name):
+            raise
+        declaration = replace(declaration, is_powered_off=True)
+        client.call("POST", f"/v1/servers/{name}/loss", NoneType, declaration)
     stop_local_server(session, name)
     _wait_for_removal(client, name)
     surviving = [

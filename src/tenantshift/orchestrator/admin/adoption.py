@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.admission import CreationRequest, find_state_refusal
 from tenantshift.catalog.keys import PLACEMENTS
-from tenantshift.orchestrator.admin.lost_names import wait_for_dropped_routes
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
 from tenantshift.orchestrator.core.command_sender import Recipient, get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
@@ -78,7 +77,6 @@ async def adopt_databases(
         ]
         if spec.dry_run or not requests:
             return views
-        await wait_for_dropped_routes(core, [request.tenant for request in requests])
         creation = TenantCreation(core, requests)
         await creation.run()
     errors = {tenant: str(error) for tenant, error in creation.errors.items()}

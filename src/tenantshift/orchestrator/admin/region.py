@@ -59,7 +59,9 @@ class RegionAdmin:
                 if absence and not update.forget_absent_servers:
                     raise RefusedError(absence)
                 forget_servers(transaction, absent_ids)
-                region = replace(region, expected_server_count=0)
+                region = replace(region, expected_server_count=0, needs_review=False)
+                if update.forget_absent_servers:
+                    region = replace(region, waived_boot_id=transaction.boot_id)
             transaction.put(REGION, replace(region, moves_paused_reason=reason))
 
         await self._core.catalog.transact([REGION, *(ROSTER[n] for n in absent_ids)], write_pause)

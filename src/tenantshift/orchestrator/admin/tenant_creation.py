@@ -73,6 +73,11 @@ class TenantCreation:
                 self.errors.pop(request.tenant, None)
             await self._catalog.synchronize_mirror()
             self._core.fleet.check_catalog_complete()
+            if self._core.fleet.region.needs_review and not all(r.server for r in requests):
+                raise UnavailableError(
+                    "the rebuilt catalog may lack cordons, so it chooses no server; name one, or "
+                    "check the cordons and run `tenantshift region resume`"
+                )
             groups = self._group_by_server(requests).items()
             await map_concurrently(self._create_on_server, groups, MAX_CONCURRENT_SERVERS)
             requests = [

@@ -21,7 +21,6 @@ from tenantshift.catalog.servers import (
     get_server_keys,
 )
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.admin.lost_names import wait_for_dropped_routes
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
 from tenantshift.orchestrator.admin.tenant_views import build_tenant_views, list_live_copies
 from tenantshift.orchestrator.consistency.live_copy import confirm_live_copy
@@ -81,7 +80,6 @@ class TenantAdmin:
     ) -> admin.TenantBatchResult:
         fleet, creation = self._core.fleet, TenantCreation(self._core, requests)
         check_not_recovering(fleet.region)
-        await wait_for_dropped_routes(self._core, [request.tenant for request in requests])
         await creation.run()
         for server in {p.server for p in creation.placements.values() if p.server}:
             check_placements_current(fleet.region, fleet.get_server(server), fleet.boot_id)

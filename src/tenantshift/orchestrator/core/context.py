@@ -1,12 +1,13 @@
 """The parts of an orchestrator that every service builds on."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Collection
 
 from tenantshift.catalog.client import Catalog
 from tenantshift.catalog.keys import REGION, generate_id
 from tenantshift.catalog.records import RegionRecord
 from tenantshift.catalog.store import ABSENT_VERSION, StoreSession, Transaction
+from tenantshift.handoff.administration import RunHook
 from tenantshift.orchestrator.core.command_sender import CommandSender
 from tenantshift.orchestrator.core.engine import WorkflowEngine
 from tenantshift.orchestrator.core.fleet import FleetView
@@ -16,7 +17,6 @@ from tenantshift.orchestrator.core.pending_releases import PendingReleases
 from tenantshift.orchestrator.core.problems import ProblemRegistry
 from tenantshift.orchestrator.core.retention import Retention
 from tenantshift.orchestrator.core.settings import OrchestratorSettings
-from tenantshift.protocol.admin import AppServerView
 from tenantshift.protocol.environment import Environment
 
 HEARTBEAT_POLL_SECONDS = 0.1
@@ -25,7 +25,7 @@ HEARTBEAT_POLL_SECONDS = 0.1
 class OrchestratorCore:
     """Lives for one catalog session: after a catalog restart, everything cached is discarded."""
 
-    list_app_servers: Callable[[], Awaitable[list[AppServerView]]]
+    run_hook: RunHook
     """Set by `Services`."""
 
     def __init__(

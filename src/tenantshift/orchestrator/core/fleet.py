@@ -19,6 +19,7 @@ from tenantshift.catalog.records import (
     RegionRecord,
     ServerRecord,
 )
+from tenantshift.catalog.rollbacks import UNCONFIRMED_BOOT_ID
 from tenantshift.catalog.servers import (
     build_unknown_server_error,
     check_confirmed,
@@ -231,6 +232,28 @@ class FleetView:
             f"{absent} with the original disks, or give up those tenants with "
             "`tenantshift region resume --forget-absent-servers`"
         )
+
+    def describe_unconfirmed_servers(self, excluded_name: str | None = None) -> str | None:
+        """Return None unless a server that has not answered in this boot could prove it old."""
+        if self.region.waived_boot_id == self.boot_id:
+            return None
+        names = [
+            name
+            for name, server in self.servers.items()
+            if server.confirmed_boot_id not in (None, self.boot_id, UNCONFIRMED_BOOT_ID)
+            and not (server.is_lost or name == excluded_name)
+        ]
+        if not names:
+            return None
+        return (
+            f"the catalog has restarted, and {', '.join(sorted(names)[:MAX_NAMED_SERVERS])} has "
+            "not confirmed that it is current; start that server, declare it lost, or, if "
+            "the catalog was not restored, run `tenantshift region resume --forget-absent-servers`"
+        )
+
+    def describe_pause(self) -> str | None:
+        """Return why no move may start. An old catalog may lack a pin, a cordon or a pause."""
+        return self.region.moves_paused_reason or self.describe_unconfirmed_servers()
 
     def check_catalog_complete(self) -> None:
         """Raise `UnavailableError` unless a tenant without a placement certainly does not exist."""

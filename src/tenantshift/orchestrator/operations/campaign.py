@@ -109,6 +109,9 @@ class CampaignWorkflow(OperationWorkflow):
         await change_server(self._catalog, name, cancel, [operation_id])
 
     def _list_convertible_servers(self, record: OperationRecord) -> list[str]:
+        """An old catalog may have lost the operation's cancellation, and a hook is irreversible."""
+        if self._fleet.region.needs_review or self._fleet.describe_unconfirmed_servers():
+            return []
         names = list_servers(record.stages, Stage.DRAINING, Stage.CONVERTING)
         return [
             name

@@ -195,7 +195,7 @@ class MoveScheduler:
     def explain_wait(self, operation_id: str, source: str, target: str) -> str | None:
         """Name what keeps a queued move from starting."""
         view = self._core.fleet
-        if reason := view.region.moves_paused_reason:
+        if reason := view.describe_pause():
             return f"the region's moves are paused: {reason}"
         if not self._is_running(operation_id):
             return self.describe_window_wait(operation_id) or "the operation is paused"
@@ -231,7 +231,7 @@ class MoveScheduler:
                     await asyncio.sleep(seconds - MAX_UNPACED_PASS_SECONDS)
 
     def _select_moves(self) -> list[tuple[OperationQueue, PlannedMove]]:
-        if self._core.fleet.region.moves_paused_reason:
+        if self._core.fleet.describe_pause():
             return []
 
         def is_ready(queue: OperationQueue) -> bool:

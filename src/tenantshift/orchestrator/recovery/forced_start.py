@@ -5,17 +5,22 @@ import asyncio
 from tenantshift.orchestrator.consistency.attempts import check_request_is_current
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.membership import ForceStart
+from tenantshift.protocol.membership import ForceStart, GetWaitId
 
 _TIMEOUT_SECONDS = 5.0
 
 
 async def force_server_start(core: OrchestratorCore, name: str) -> None:
     await core.catalog.synchronize_mirror()
+    call = core.environment.network.call
+    addresses = list(core.fleet.get_member_addresses(core.fleet.get_server(name)).values())
+    reads = [call(address, GetWaitId(), _TIMEOUT_SECONDS) for address in addresses]
+    wait_ids = await asyncio.gather(*reads, return_exceptions=True)
     await check_request_is_current(core)
     requests = [
-        core.environment.network.call(address, ForceStart(name), _TIMEOUT_SECONDS)
-        for address in core.fleet.get_member_addresses(core.fleet.get_server(name)).values()
+        call(address, ForceStart(name, wait_id), _TIMEOUT_SECONDS)
+        for address, wait_id in zip(addresses, wait_ids, strict=True)
+        if not isinstance(wait_id, BaseException)
     ]
     replies = await asyncio.gather(*requests, return_exceptions=True)
     if True in replies:

@@ -9,13 +9,14 @@ from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import get_server_keys
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import gather_all
+from tenantshift.orchestrator.consistency.attempts import check_request_is_current
 from tenantshift.orchestrator.core.command_sender import get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.recovery.server_fence import fence_server
 from tenantshift.protocol.commands import GetCatalogVersion, GetInventory
 from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
 from tenantshift.protocol.recovery import AffectedTenant, LossDeclaration, LossReport
-from tenantshift.protocol.types import CopyRole, MovePhase, ServerState
-from tenantshift.runtime.postgres_probe import probe_postgres
+from tenantshift.protocol.types import CopyRole, MovePhase
 
 SERVING_POLL_SECONDS = 0.2
 INVENTORY_TIMEOUT_SECONDS = 2.0
@@ -59,7 +60,7 @@ async def _fetch_active_tenants(core: OrchestratorCore, excluded_server: str) ->
 async def declare_server_lost(
     core: OrchestratorCore, name: str, declaration: LossDeclaration
 ) -> None:
-    """Mark the server. Its workflow then resolves its moves, deletes its tenants and removes it."""
+    """Fence and mark the server. Its workflow then resolves its moves and removes it."""
     if await core.catalog.read_record(REMOVED_SERVERS[name]):
         return
     await core.catalog.synchronize_mirror()
@@ -68,8 +69,6 @@ async def declare_server_lost(
         raise RefusedError(
             f"server {name} is serving; run `tenantshift drain {name}`, or stop it for good first"
         )
-    if not (declaration.is_postgres_checked or server.visible_state is ServerState.QUARANTINED):
-        await _refuse_running_postgres(core, server)
     listed_version = core.fleet.get_capacity(name).version
     report = await build_loss_report(core, name)
     unconfirmed = {tenant.name for tenant in report.tenants}.difference(declaration.tenants)
@@ -83,22 +82,9 @@ async def declare_server_lost(
         server_lifecycle.declare_server_lost(transaction, name, report.incarnation)
 
     if not core.fleet.is_lost(name):
+        await check_request_is_current(core)
+        await fence_server(core, server, declaration)
         await core.catalog.transact(get_server_keys(name), declare)
-
-
-async def _refuse_running_postgres(core: OrchestratorCore, server: ServerRecord) -> None:
-    """PostgreSQL serves its clients without an agent."""
-    reported = core.fleet.get_postgres_hosts(server).values()
-    addresses = sorted({address for hosts in reported for address in hosts})
-    results = await gather_all(probe_postgres(*address) for address in addresses)
-    for (host, port), is_running in zip(addresses, results, strict=True):
-        if is_running:
-            raise RefusedError(
-                f"PostgreSQL of server {server.name} still runs at {host}:{port}: start its agents "
-                "and drain it, or stop it for good first. If that instance is a primary that "
-                "accepts logins and lacks the server's data, "
-                "omit --api-url, or send is_postgres_checked"
-            )
 
 
 async def _is_serving(core: OrchestratorCore, server: ServerRecord) -> bool:

@@ -48,7 +48,11 @@ async def build_verdict(core: OrchestratorCore, request: CheckLedger) -> LedgerV
     may_lack_moves = True
     if request.catalog and follows_catalog and core.fleet.region.recovery_reason is None:
         is_old = request.catalog.revision > core.fleet.get_capacity(server.name).version
-        may_lack_moves = is_old or bool(core.fleet.describe_absent_servers(core.fleet.region))
+        may_lack_moves = bool(
+            is_old
+            or core.fleet.describe_absent_servers(core.fleet.region)
+            or core.fleet.describe_unconfirmed_servers(excluded_name=server.name)
+        )
         superseded, undecided = await _list_superseded_copies(core, request)
         aborted = [move for move in request.exports if _has_ended(core, move)]
     reply = core.fleet.get_assignment_reply(server)

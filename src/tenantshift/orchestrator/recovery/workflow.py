@@ -256,7 +256,7 @@ def _finish_recovery(
     )
     if (record := transaction.get(REGION_WINDOWS)) and not record.windows:
         transaction.delete(REGION_WINDOWS)  # Later windows may be lost, so a backup can add them.
-    finished = replace(region, recovery_reason=None, recovery_attempt_id=None)
+    finished = replace(region, recovery_reason=None, recovery_attempt_id=None, needs_review=True)
     pruned_epoch = max(pruned_epoch, region.pruned_epoch)
     transaction.put(
         REGION, replace(finished, moves_paused_reason=reason, pruned_epoch=pruned_epoch)

@@ -35,7 +35,7 @@ class Services:
         self.core = core
         self._failover = Failover(core)
         self._routing = RoutingService(core, self._failover.check_router_positions)
-        core.list_app_servers = self._routing.list_app_servers
+        core.run_hook = run_hook
         self._monitor = ServerMonitor(core, self._failover.observe_heartbeat)
         self._gateways = GatewayMonitor(core)
         self.request_fence = RequestFence(core)

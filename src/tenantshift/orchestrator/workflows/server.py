@@ -84,7 +84,9 @@ class ServerWorkflow(Workflow[ServerRecord]):
                 FenceCatalogBoot(identity, previous_boot_id, boot_id, **get_recipient(server))
             )
             seen = fence.catalog
-            if seen and seen.identity != identity and is_catalog_replaced(server, seen):
+            is_own_disk = fence.server_id in (None, server.server_id)  # A namesake's is not old.
+            is_replaced = seen and seen.identity != identity and is_catalog_replaced(server, seen)
+            if seen and is_replaced and is_own_disk:
                 adopted = CatalogVersion(identity, seen.revision)
                 await core.commands.send(
                     AdoptCatalog(seen.identity, adopted, **get_recipient(server))

@@ -104,4 +104,4 @@ def _delete_placements(transaction: RecordTransaction, server: str, tenants: Seq
         return  # Another orchestrator finished, and the name was added again.
     for tenant in tenants:
         if (placement := read_placement(transaction, tenant)).server == server:
-            write_placement(transaction, tenant, replace(build_tombstone(placement), is_lost=True))
+            write_placement(transaction, tenant, build_tombstone(placement))

@@ -23,7 +23,7 @@ from tenantshift.protocol.errors import NotPrimaryError, UnsupportedVersionError
 from tenantshift.protocol.membership import ServerAssignment
 from tenantshift.protocol.types import LogPosition
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 RECORDS_PER_SNAPSHOT = 512
 STANDBY_TIMEOUT_SECONDS = 2.5
 MAX_STANDBY_WAIT_SECONDS = 10.0

@@ -33,6 +33,10 @@ WHERE attrelid = 'tenantshift.databases'::regclass AND attname = %s
 
 async def migrate_schema(session: SqlSession, state: LedgerState) -> None:
     await _migrate_version_1(session, state)
+    # Version 3 adds only ledger records, which an agent of version 2 cannot decode.
+    await session.execute(
+        "UPDATE tenantshift.server SET format_version = 3 WHERE format_version = 2"
+    )
     await session.execute(_FORMER_RELATIONS_TABLE)
     for column in ("recorded_oid oid", _ORIGIN_COLUMN):  # Earlier agents can ignore them.
         if not await session.fetch_value(_HAS_COLUMN_QUERY, column.split()[0]):
