@@ -63,15 +63,18 @@ async def balance_servers(
             return result
         return (yield from _find_closed_target(fleet, snapshot.constraints, plan, filled))
 
+    def has_running_moves() -> bool:
+        return context.waiter.has_running_moves(context.waiter.list_open_move_ids(operation_id))
+
     for driver in context.list_drivers(list(filled)):
         round_count = 0
         while round_count < MAX_SMALL_ROUNDS:
             rollback_count = context.history.rollback_counts[operation_id]
             await context.core.wait_for_first_heartbeats()  # An empty plan would end the operation.
-            had_running_moves = context.waiter.has_running_moves(
-                context.waiter.list_open_move_ids(operation_id)
-            )
+            had_running_moves = has_running_moves()
             result = await context.rounds.run_round(driver, plan_moves, options)
+            # An empty plan may count on moves that another orchestrator has admitted meanwhile.
+            had_running_moves = had_running_moves or has_running_moves()
             context.blockers.set_blocker(operation_id, "balance", result.blocked_reason)
             if result.blocked_reason or result.is_delayed:
                 await context.waiter.wait_before_retry()
