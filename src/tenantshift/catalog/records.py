@@ -9,6 +9,7 @@ from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import (
     EMPTY_LOG_POSITION,
     CopyId,
+    DeletionEvidence,
     DriverName,
     Footprint,
     InitialCopySpec,
@@ -18,7 +19,6 @@ from tenantshift.protocol.types import (
     ServerLimits,
     ServerState,
     Strategy,
-    TenantDeletion,
 )
 
 
@@ -163,7 +163,7 @@ class Placement(Record, frozen=True, kw_only=True, gc=False):
     revival_epoch: int | None = None  # a copy that is active at this epoch gets the route
     creation_error: tuple[str, str] | None = None  # code and message
     is_released: bool = False  # only in a tombstone: the tenant's database was kept
-    deletion: TenantDeletion | None = None  # only in a tombstone: proves which tenant has ended
+    deletion: DeletionEvidence | None = None  # only in a tombstone: proves which tenant has ended
 
 
 class TenantEntry(Record, frozen=True, kw_only=True, gc=False):
@@ -259,7 +259,7 @@ class UnwitnessedDeletion(Record, frozen=True, kw_only=True):
     """A finished deletion that no other server has stored yet."""
 
     tenant: str
-    deletion: TenantDeletion
+    deletion: DeletionEvidence
 
 
 class LeaseRecord(Record, frozen=True, kw_only=True):

@@ -11,7 +11,7 @@ from tenantshift.catalog.rollbacks import request_repair
 from tenantshift.catalog.servers import get_server_keys, release_reservations
 from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.protocol.types import TenantDeletion, UsageReport
+from tenantshift.protocol.types import DeletionEvidence, UsageReport
 
 MAX_TENANTS_PER_CREATION = 40  # each writes a placement and an index entry, of up to 9 kB each
 
@@ -68,7 +68,7 @@ def finish_deletion(
     transaction: RecordTransaction,
     deletion: DeletionRecord,
     report: UsageReport | None,
-    evidence: TenantDeletion | None = None,
+    evidence: DeletionEvidence | None = None,
     needs_witness: bool = False,
 ) -> None:
     if transaction.get(DELETIONS[deletion.id]) is None:

@@ -25,11 +25,11 @@ from tenantshift.protocol.types import (
     CatalogVersion,
     CopyId,
     CopyRole,
+    DeletionEvidence,
     Footprint,
     InitialCopySpec,
     MoveParameters,
     ServerLimits,
-    TenantDeletion,
 )
 
 IMPORT_ROLES = (CopyRole.IMPORTING, CopyRole.PREPARED)
@@ -426,13 +426,13 @@ class TenantDeleted(DeletionStarted, frozen=True):
             state.deletions[tenant] = deletions[-MAX_DELETIONS_PER_NAME:]
         super().apply(state)
 
-    def _build_deletion(self, state: LedgerState) -> TenantDeletion | None:
+    def _build_deletion(self, state: LedgerState) -> DeletionEvidence | None:
         """Return None if the record deletes only a copy that was not live."""
         if self.remote_server:
-            return TenantDeletion(*self.remote_server, self.copy.epoch, self.tenant_id)
+            return DeletionEvidence(*self.remote_server, self.copy.epoch, self.tenant_id)
         if state.get_role(self.copy) is not CopyRole.ACTIVE:
             return None
-        return TenantDeletion("", 0, self.copy.epoch, state.copies[self.copy].tenant_id)
+        return DeletionEvidence("", 0, self.copy.epoch, state.copies[self.copy].tenant_id)
 
 
 class DeletionFinished(BaseRecord, frozen=True):

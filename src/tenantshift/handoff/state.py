@@ -12,11 +12,11 @@ from tenantshift.protocol.types import (
     CatalogVersion,
     CopyId,
     CopyRole,
+    DeletionEvidence,
     Footprint,
     MoveParameters,
     ServerEndpoint,
     ServerLimits,
-    TenantDeletion,
 )
 
 
@@ -49,7 +49,7 @@ class LedgerState(Struct):
     handoffs: dict[str, Handoff] = {}  # by tenant
     epoch_floors: dict[str, int] = {}  # by tenant, oldest first; nothing starts at or below it
     deleted_epochs: dict[str, int] = {}  # by tenant, of its deleted active copy; pruned as floors
-    deletions: dict[str, tuple[TenantDeletion, ...]] = field(
+    deletions: dict[str, tuple[DeletionEvidence, ...]] = field(
         default_factory=dict, name="remote_deletions"
     )
     """By tenant name: those on this server and those that it witnessed. Pruned as floors."""
@@ -79,7 +79,7 @@ class LedgerState(Struct):
         entry = self.copies.get(copy)
         return entry.role if entry else None
 
-    def find_own_deletion(self, copy: CopyId) -> TenantDeletion | None:
+    def find_own_deletion(self, copy: CopyId) -> DeletionEvidence | None:
         """Return the deletion that found `copy` active on this server."""
         deletions = self.deletions.get(copy.tenant, ())
         return next((d for d in deletions if not d.server and d.epoch == copy.epoch), None)

@@ -24,11 +24,11 @@ from tenantshift.protocol.types import (
     CatalogVersion,
     CopyId,
     CopyRole,
+    DeletionEvidence,
     Footprint,
     InitialCopySpec,
     MoveParameters,
     ServerLimits,
-    TenantDeletion,
     TenantUsage,
     UsageReport,
 )
@@ -70,7 +70,7 @@ class CopyStatus(Struct, frozen=True):
     report: UsageReport
     is_deferred: bool = False  # as in `CopyEntry`
     last_handoff: tuple[int, float] | None = None  # the tenant's from this server: epoch and time
-    deletion: TenantDeletion | None = None  # if `DeleteTenant` found the copy active
+    deletion: DeletionEvidence | None = None  # if `DeleteTenant` found the copy active
 
 
 class ExportState(StrEnum):
@@ -203,7 +203,7 @@ class KeepCopy(Command[None], frozen=True):
 class WitnessChange(Command[None], frozen=True):
     """Store `catalog`, and another server's `deletion` of the named tenant."""
 
-    deletion: tuple[str, TenantDeletion] | None = None
+    deletion: tuple[str, DeletionEvidence] | None = None
 
 
 class MergeRoster(ServerRequest[None], frozen=True):
@@ -326,7 +326,7 @@ class ServerInventory(Struct, frozen=True):
     disks: list[DiskScan]
     pruned_epoch: int = 0  # no tenant's floor was higher when it was pruned
     deleted_epochs: dict[str, int] = {}  # by tenant, the epoch at which it was deleted
-    deletions: dict[str, tuple[TenantDeletion, ...]] = {}  # as in `LedgerState`
+    deletions: dict[str, tuple[DeletionEvidence, ...]] = {}  # as in `LedgerState`
     roster: Roster = {}
     server_id: str | None = None
 

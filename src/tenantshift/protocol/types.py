@@ -56,7 +56,7 @@ class CopyId(Struct, frozen=True, order=True, array_like=True, gc=False):
         return f"{self.tenant}.{self.epoch}"
 
 
-class TenantDeletion(Struct, frozen=True, array_like=True, gc=False):
+class DeletionEvidence(Struct, frozen=True, array_like=True, gc=False):
     """The deletion or release of a tenant, whose live copy had `epoch`."""
 
     server: str  # "" in the ledger of the server that had that copy

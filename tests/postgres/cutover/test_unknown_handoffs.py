@@ -7,6 +7,7 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
+from tenantshift.verification.admin_client import ControlPlaneUnavailableError
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import (
     assert_nothing_leaked,
@@ -239,7 +240,10 @@ def restart_source_without_target(cluster, tenant, has_read_only_rules=False):
         wait_until(lambda: is_primary_instance(cluster, instance), "PostgreSQL runs")
         (instance.data_directory / "pg_hba.conf").chmod(0o400)
     start_processes(*agents)
-    cluster.create_admin_client().send_request("POST", f"/v1/operations/{move.id}/cancel")
+    client, path = cluster.create_admin_client(), f"/v1/operations/{move.id}"
+    with contextlib.suppress(ControlPlaneUnavailableError):  # No server may witness it yet.
+        client.send_request("POST", f"{path}/cancel")
+    assert client.send_request("GET", path)["state"] == "cancelled"
     return move.id
 
 

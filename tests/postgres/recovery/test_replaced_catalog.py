@@ -12,7 +12,7 @@ from tests.postgres.support.connections import (
     fetch_value,
 )
 
-ADVICE = "Stop this server's members, start the catalog with its latest disk or an empty one"
+ADVICE = "stop this server's members, start the catalog with its latest disk or an empty one"
 
 
 def test_advised_order_ends_the_recovery_and_keeps_the_tenant(create_cluster):
@@ -37,7 +37,8 @@ def test_advised_order_ends_the_recovery_and_keeps_the_tenant(create_cluster):
             process.wipe_disk()
     cluster.start()
     wait_until(is_recovered, "the empty catalog has recovered")
-    cluster.run_json("region", "resume")
+    assert "start db-1 with the original" in cluster.run_command("region", "resume").stderr
+    cluster.run_json("region", "resume", "--forget-absent-servers")
     cluster.run_json("tenant", "create", "acme", "--server=db-0")
     with connect_to_tenant(cluster, "acme") as connection:
         connection.execute("CREATE TABLE note AS SELECT 1 AS id")

@@ -14,7 +14,7 @@ from tenantshift.concurrency.tasks import gather_all, get_first_result
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.commands import WitnessChange
 from tenantshift.protocol.errors import OutcomeUnknownError, TenantshiftError
-from tenantshift.protocol.types import CopyId, ServerState, TenantDeletion
+from tenantshift.protocol.types import CopyId, DeletionEvidence, ServerState
 
 SYNCHRONOUS_WITNESS_COUNT = 3
 WITNESS_TIMEOUT_SECONDS = 2.0
@@ -41,7 +41,7 @@ async def store_change_evidence(core: OrchestratorCore) -> None:
 
 
 async def store_deletion_evidence(
-    core: OrchestratorCore, tenant: str, deletion: TenantDeletion
+    core: OrchestratorCore, tenant: str, deletion: DeletionEvidence
 ) -> bool:
     """Return whether `tenant` stays deleted even if the catalog and its server both roll back."""
     return await _store_evidence(core, (tenant, deletion))
@@ -61,7 +61,7 @@ def _build_unwitnessed_error(subject: str) -> OutcomeUnknownError:
 
 
 async def _store_evidence(
-    core: OrchestratorCore, deletion: tuple[str, TenantDeletion] | None
+    core: OrchestratorCore, deletion: tuple[str, DeletionEvidence] | None
 ) -> bool:
     """Return True also if the region has no server that could be a witness."""
 

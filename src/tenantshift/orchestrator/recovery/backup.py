@@ -29,7 +29,7 @@ from tenantshift.orchestrator.core.windows import REGION_WINDOWS, RegionWindows,
 from tenantshift.protocol.admin import MAX_BATCH_SIZE, ServerSpec
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.recovery import BackupPage, ServerBackup, TenantBackup
-from tenantshift.protocol.types import ServerState, TenantDeletion
+from tenantshift.protocol.types import DeletionEvidence, ServerState
 
 RECOVERY_REASON = "a backup was restored"
 
@@ -138,7 +138,7 @@ def _restore_tenants(
             )
             begin_recovery(transaction, RECOVERY_REASON, new_identity)
         if backup.deleted_tenant_id is not None and not (restored.server or restored.deletion):
-            deletion = TenantDeletion("", 0, backup.epoch, backup.deleted_tenant_id)
+            deletion = DeletionEvidence("", 0, backup.epoch, backup.deleted_tenant_id)
             restored = replace(restored, deletion=deletion)
         if restored.server and not (current.pinned or current.selector or current.has_pin_decision):
             restored = replace(restored, pinned=backup.pinned, selector=backup.selector)

@@ -31,12 +31,12 @@ from tenantshift.protocol.roster import Roster, list_roster_changes
 from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
+    DeletionEvidence,
     Footprint,
     InitialCopySpec,
     MoveParameters,
     MovePhase,
     ServerState,
-    TenantDeletion,
 )
 
 ABORT_REASON = "the catalog was rebuilt"
@@ -67,7 +67,7 @@ class Reconstruction:
         self._wall_time = wall_time
         self._locations: dict[str, _Location] = {}
         self._earlier_locations: dict[str, list[_Location]] = defaultdict(list)
-        self._deletions: dict[str, list[TenantDeletion]] = defaultdict(list)
+        self._deletions: dict[str, list[DeletionEvidence]] = defaultdict(list)
         self._deleted_copy_epochs: dict[str, int] = {}  # of the active copies of deleted tenants
         self._inactive: dict[tuple[str, CopyId], CopyEntry] = {}
         self._reservations: dict[str, dict[str, Reservation]] = defaultdict(dict)
@@ -195,7 +195,7 @@ class Reconstruction:
             self._earlier_locations[tenant].append(min(location, other))
         self._locations[tenant] = max(location, self._locations.get(tenant, location))
 
-    def _remove_deleted_locations(self, tenant: str, deletions: Sequence[TenantDeletion]) -> None:
+    def _remove_deleted_locations(self, tenant: str, deletions: Sequence[DeletionEvidence]) -> None:
         """An old disk can have an active copy of a deleted tenant. The repair fences it."""
         while (location := self._locations.get(tenant)) and not location.workflow_id:
             ledger = (location.server, self._servers[location.server].incarnation)
