@@ -11,10 +11,10 @@ from tenantshift.catalog.servers import check_not_recovering, read_region
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.admin.moves import MoveAdmin
 from tenantshift.orchestrator.consistency.audit import run_audit
+from tenantshift.orchestrator.consistency.roster import forget_servers, publish_roster_entries
 from tenantshift.orchestrator.consistency.witnesses import advance_witness_versions
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.windows import list_region_windows, write_region_windows
-from tenantshift.orchestrator.membership.roster import forget_servers, publish_roster_entries
 from tenantshift.orchestrator.routing.service import RoutingService
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import RefusedError

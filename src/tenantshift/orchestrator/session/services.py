@@ -9,10 +9,10 @@ from tenantshift.orchestrator.admin.region import RegionAdmin
 from tenantshift.orchestrator.admin.servers import ServerAdmin
 from tenantshift.orchestrator.admin.tenants import TenantAdmin
 from tenantshift.orchestrator.consistency.attempts import RequestFence
+from tenantshift.orchestrator.consistency.roster import replicate_roster
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.membership.failover import Failover
 from tenantshift.orchestrator.membership.monitor import ServerMonitor
-from tenantshift.orchestrator.membership.roster import replicate_roster
 from tenantshift.orchestrator.operations.service import OperationService
 from tenantshift.orchestrator.postgres.gateways import GatewayMonitor
 from tenantshift.orchestrator.recovery.workflow import RecoveryWorkflow

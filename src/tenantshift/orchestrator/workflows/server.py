@@ -11,10 +11,10 @@ from tenantshift.catalog.server_states import change_server_state
 from tenantshift.catalog.servers import get_server_keys, read_server, write_server
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.consistency.detection import confirm_server, is_catalog_replaced
+from tenantshift.orchestrator.consistency.roster import announce_server, has_joined, register_server
 from tenantshift.orchestrator.core.command_sender import get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.engine import Workflow
-from tenantshift.orchestrator.membership.roster import announce_server, has_joined, register_server
 from tenantshift.orchestrator.workflows.server_removal import remove_lost_server
 from tenantshift.protocol.commands import (
     AdoptCatalog,

@@ -18,9 +18,9 @@ from tenantshift.catalog.records import MoveRecord
 from tenantshift.catalog.servers import get_server_keys, read_server
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.batching import split_batches
+from tenantshift.orchestrator.consistency.roster import publish_roster_entries
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.operation_records import OPERATIONS, record_lost_tenants
-from tenantshift.orchestrator.membership.roster import publish_roster_entries
 from tenantshift.orchestrator.workflows.retired_copy import confirm_successor
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import MovePhase
