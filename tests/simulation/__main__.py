@@ -6,6 +6,7 @@ import multiprocessing
 import sys
 from functools import partial
 
+from tests.simulation import losses
 from tests.simulation.fleet import Fleet
 from tests.simulation.rollbacks import create_rollback_fleet, run_rollback_schedule
 from tests.simulation.scenario import run_random_schedule
@@ -14,6 +15,11 @@ SCHEDULES = {
     "faults": (Fleet, run_random_schedule),
     "autonomous": (partial(Fleet, replica_count=3, always_autonomous=True), run_random_schedule),
     "rollbacks": (create_rollback_fleet, run_rollback_schedule),
+    "losses": (losses.create_loss_fleet, losses.run_loss_schedule),
+    "double-rollbacks": (
+        partial(losses.create_loss_fleet, replica_count=1),
+        losses.run_double_rollback_schedule,
+    ),
 }
 
 

@@ -37,6 +37,7 @@ class Node:
         self.fleet = fleet
         self.name = name
         self.process = None
+        self.is_powered_off = False  # by the hook `fence`, for good
         self.clock_offset_seconds = 0.0
         self.environment = Environment(fleet.network, fleet.random, self._get_wall_time)
         self.common_settings = {
@@ -57,6 +58,8 @@ class Node:
 
     def start(self):
         """Start or resume the program."""
+        if self.is_powered_off:
+            return
         if self.process and self.process.is_alive:
             self.process.resume()
             return
@@ -122,6 +125,7 @@ class OrchestratorNode(Node):
         for node in self.fleet.members if name == "fence" else ():
             if node.server.name == server:
                 node.cut_power()
+                node.is_powered_off = True
 
 
 class AppServerNode(Node):

@@ -17,3 +17,6 @@ caused a quarantine. The catalog now stores a usage report of each generation, a
 `server accept-rollback`. An old catalog, with an unmounted disk that got tenants in that generation, has the same records, and must wait.
 
 **Test.** The tests of an erased PostgreSQL server in `tests/unit/replication/test_promotions.py`. The remainder is an expected failure.
+
+**Outcome.** Closed with further evidence: an agent reports the position at which it last stopped serving a ledger without tenants.
+If that is the latest reported position, no catalog can lack a tenant of it. See `tests/postgres/recovery/test_erased_server.py`.

@@ -42,7 +42,7 @@ from tenantshift.protocol.postgres import (
     ServerFacts,
 )
 from tenantshift.protocol.resources import ServerResources
-from tenantshift.protocol.types import LogPosition
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, CopyRole, LogPosition
 from tenantshift.replication.control_plane import ControlPlaneClient
 from tenantshift.router.orchestrators import OrchestratorClient
 
@@ -91,6 +91,7 @@ class Agent:
         )
         self._primary: AgentPrimary | None = None
         self._problem: str | None = None
+        self._tenantless_position = EMPTY_LOG_POSITION
 
         self.dispatcher = Dispatcher()
         self._service.register_handlers(self.dispatcher)
@@ -122,6 +123,7 @@ class Agent:
             is_serving=self._primary is not None,
             is_ready=self._primary is not None or self._election.is_peer_serving,
             committed=self._get_known_position(),
+            tenantless_position=self._tenantless_position,
             usage=self._service.build_report(),
             problem=self._problem,
             resources=self._get_resources(),
@@ -266,6 +268,9 @@ class Agent:
     def _step_down(self) -> None:
         if self._primary:
             self._election.known_position = self._get_known_position()
+            entries = self._primary.driver.ledger.state.copies.values()
+            if all(entry.role is CopyRole.DELETING for entry in entries):
+                self._tenantless_position = self._election.known_position
             self._service.stop_primary()
             self._primary.driver.server.close()
             self._primary = None

@@ -124,6 +124,8 @@ class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_ready: bool = False  # it is serving, or is a standby that has caught up
     is_repairing: bool = False  # it may lack files of a copy
     committed: LogPosition = EMPTY_LOG_POSITION
+    tenantless_position: LogPosition = EMPTY_LOG_POSITION
+    """PostgreSQL: where this agent last stopped serving, if the ledger had no tenant then."""
     usage: UsageReport | None = None  # only while serving
     problem: str | None = None  # a condition that needs an operator
     is_damaged: bool = False  # `problem` is that committed data is unreadable, with no other copy

@@ -48,12 +48,12 @@ def create_transaction(members=MEMBERS, placement_count=1, **capacity_fields):
     return RecordTransaction(records, "boot", 0.0)
 
 
-def request_promotion(transaction, reported=REPORTED, **overrides):
+def request_promotion(transaction, reported=REPORTED, tenantless=EMPTY_LOG_POSITION, **overrides):
     expected = transaction.get(SERVERS["db"]).configuration
     request = RequestPromotion(
         server="db", incarnation=1, expected=expected, member="db-0", log_end=REPORTED
     )
-    return promote_member(transaction, replace(request, **overrides), reported)
+    return promote_member(transaction, replace(request, **overrides), reported, tenantless)
 
 
 def test_only_the_first_of_two_candidates_is_promoted():
@@ -207,11 +207,14 @@ def test_erased_postgres_server_is_accepted_if_its_last_generation_reported_no_t
     assert server.incarnation == expected_incarnation
 
 
-@pytest.mark.xfail(reason="upgrade-3", strict=True, raises=AssertionError)
-def test_erased_postgres_server_is_accepted_after_an_unrecorded_takeover_and_a_catalog_restart():
-    """An old catalog has the same records, so a fix needs further evidence."""
+@pytest.mark.parametrize(("tenantless_index", "expected_incarnation"), [(100, 2), (99, 1)])
+def test_erased_postgres_server_is_accepted_after_an_unrecorded_takeover_and_a_catalog_restart(
+    tenantless_index, expected_incarnation
+):
+    """upgrade-3. An old catalog has the same records, so only an agent has the evidence."""
     transaction = create_transaction(placement_count=0)
     server = replace(transaction.get(SERVERS["db"]), driver=DriverName.POSTGRES)
     transaction.put(SERVERS["db"], replace(server, confirmed_boot_id="earlier"))
-    server, _ = request_promotion(transaction, LogPosition(5, 100), log_end=EMPTY_LOG_POSITION)
-    assert server.incarnation == 2
+    positions = LogPosition(5, 100), LogPosition(5, tenantless_index)
+    server, _ = request_promotion(transaction, *positions, log_end=EMPTY_LOG_POSITION)
+    assert server.incarnation == expected_incarnation

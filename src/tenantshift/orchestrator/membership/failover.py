@@ -92,9 +92,15 @@ def change_in_sync(transaction: RecordTransaction, request: ProposeInSync) -> Se
 
 
 def promote_member(
-    transaction: RecordTransaction, request: RequestPromotion, reported: LogPosition
+    transaction: RecordTransaction,
+    request: RequestPromotion,
+    reported: LogPosition,
+    tenantless_position: LogPosition = EMPTY_LOG_POSITION,
 ) -> tuple[ServerRecord, str | None]:
-    """Return the server's record, and the reason if the member's log is too old to promote."""
+    """Return the server's record, and the reason if the member's log is too old to promote.
+
+    `tenantless_position` is the latest one of the members' reports.
+    """
     server = _read_server(transaction, request.server, request.incarnation, request.expected)
     current = server.configuration
     is_current = (server.incarnation, current) == (request.incarnation, request.expected)
@@ -112,7 +118,9 @@ def promote_member(
             capacity.is_empty and _keeps_old_copies(transaction, server, capacity, request)
         )
         if not (is_accepted or (is_repairable and not is_empty)):
-            has_tenants = not capacity.is_empty or _lacks_generation(transaction, server, reported)
+            has_tenants = not capacity.is_empty or (
+                tenantless_position < reported and _lacks_generation(transaction, server, reported)
+            )
             return _refuse_old_log(transaction, server, request, reported, has_tenants)
         server = replace(server, repair_requested_at=transaction.wall_time)
     promoted = rules.apply_promotion(
@@ -292,10 +300,14 @@ class Failover:
         incarnation, reported = self._get_position(stored, request.server)
         if incarnation != request.incarnation:
             reported = EMPTY_LOG_POSITION
+        heartbeats = self._fleet.heartbeats.get_recent_heartbeats(request.server)
+        tenantless = max(
+            (item.report.tenantless_position for item in heartbeats), default=EMPTY_LOG_POSITION
+        )
 
         def promote(transaction: RecordTransaction) -> tuple[ServerRecord, str | None, bool]:
             previous = transaction.get(SERVERS[request.server])
-            server, refusal = promote_member(transaction, request, reported)
+            server, refusal = promote_member(transaction, request, reported, tenantless)
             return server, refusal, not previous or server.configuration != previous.configuration
 
         keys = get_server_keys(request.server)
