@@ -3,7 +3,9 @@
 import csv
 import json
 import subprocess
+import threading
 
+import psutil
 import pytest
 
 from tenantshift.runtime.process_table import search_processes
@@ -233,7 +235,8 @@ def test_unusable_connection_strings_are_refused(existing, fleet):
     assert tuple(fleet.get_servers()) == SERVERS
 
 
-def test_removed_server_keeps_no_template(existing, fleet):
+@pytest.mark.parametrize("checkpoint_seconds", [0, 12])
+def test_removed_server_keeps_no_template(existing, fleet, checkpoint_seconds):
     names = [f"customer_{index}" for index in range(3)]
     for name in names:
         create_database(existing, "db-0", name)
@@ -243,6 +246,15 @@ def test_removed_server_keeps_no_template(existing, fleet):
     for name in names:
         fleet.run_json("tenant", "release", name)
 
+    with connect_to_server(existing, "db-1") as connection:
+        query = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
+        checkpointer = psutil.Process(fetch_value(connection, query))
+    checkpointer.suspend()
+    resumption = threading.Timer(checkpoint_seconds, checkpointer.resume)
+    resumption.start()
+
     fleet.run_json("server", "remove", "db-1", "--yes")
 
-    assert list_databases(existing, "db-1") == names
+    remaining_names = list_databases(existing, "db-1")
+    resumption.join()
+    assert remaining_names == names

@@ -39,6 +39,8 @@ from tenantshift.protocol.server_problems import iterate_server_problems
 from tenantshift.protocol.types import CopyRole, ServerState
 
 SERVER_TIMEOUT_SECONDS = 10.0
+DROP_TIMEOUT_SECONDS = 180.0
+"""Each `DROP DATABASE` waits for a checkpoint, which is slow on a busy disk."""
 MAX_CONCURRENT_CHANGES = 64
 
 
@@ -119,7 +121,7 @@ class ServerAdmin:
         if DRIVERS[server.driver].has_named_databases and is_empty and is_serving:
             with contextlib.suppress(TenantshiftError):
                 request = DropTemplates(**get_recipient(server))
-                await self._core.commands.send(request, SERVER_TIMEOUT_SECONDS)
+                await self._core.commands.send(request, DROP_TIMEOUT_SECONDS)
 
     async def cordon_servers(self, names: list[str]) -> list[admin.ServerView]:
         operations = self._core.catalog.mirror.get_records(OPERATIONS)
