@@ -39,7 +39,7 @@ the same function in the orchestrator.
 | Who may connect? | Whoever may now. `tenant roles --all --restrict` replaces `CONNECT` of `PUBLIC` and groups with the logins that a move carries. | Restricting at the adoption or during a move. It is unattended, but silently locks out a rare client, and each login that is created later. |
 | Is a connection access? | No, only the use of data is. | With `CONNECT` as the test, no database with default grants could move to a server that has another owner. |
 | What counts as data? | For an ordinary role, any row of `pg_shdepend` in the database. It is conservative, and needs no session during the pause. For `PUBLIC` and predefined roles, which it omits: relations, large objects, default privileges and `SECURITY DEFINER` functions. | Comparing each object's privileges. The grants are copied exactly, so equal roles imply equal privileges. |
-| A function of `PUBLIC` in a private schema | It counts only for the roles that can use the schema. | The earlier query ignored schemas, which only carried more roles. As a refusal it would stop every tenant with a job queue's or a monitoring agent's schema. |
+| A function of `PUBLIC` in a private schema | It counts only for the roles that can use the schema, unless another object refers to it. | The earlier query ignored schemas, which only carried more roles. As a refusal it would stop every tenant with a job queue's or a monitoring agent's schema. |
 | A returning tenant's old memberships | A role that left with a tenant, and that no database uses, gets the source's memberships. | The earlier refusal with a `REVOKE` to run needs an operator for each tenant, and could not tell a dropped member from one that the other server never had. |
 | Predicting the target's graph | In Python, from the plan | Running the changes in a transaction that is rolled back. A dry run would take locks and OIDs, with a read-only token. |
 | Several tenants in one dry run | Each is checked against the roles of all of them | Checking each alone. A drain to an empty server passed, and was then refused at its second tenant, whose source had disabled the first owner. |
@@ -86,6 +86,20 @@ tables, which the first start drops. An idle agent now only samples its sessions
   could not get its password back. The test that shows that the oracle can fail found that. It now counts only while the role can log in.
 - An earlier test expected a move to a group that only the target's provisioning role had created. That login can grant itself the group, and the
   catalogs equal those of [membership-3](../bugs/access/membership-3-member-with-createrole.md). It is now refused.
+- A model that tested the check read a tenant in three ways that I had ruled out. `PUBLIC` can attach a `SECURITY DEFINER` trigger function to
+  a temporary table. An SQL-standard body holds OIDs, so it reaches a private schema without `USAGE`. And `lo_compat_privileges` opens all large
+  objects. All three now count, so a tenant with such an audit trigger in `public` needs `--restrict`.
+
+## Cost
+
+With 4,000 logins and one provisioning role, on PostgreSQL 17 and a busy machine (the minimum of 7 runs):
+
+| Query | Time |
+|---|---|
+| The roles of one boundary, which each server reads once in the write pause | 1.2 ms. It was 20.5 ms while it read each role's memberships from the member's side. |
+| All roles, for an import that changes one | 37 ms |
+| The grants to `PUBLIC` in a database of 1,000 tables, with its login | 24 ms |
+| An idle agent's sample of its sessions | 0.2 ms |
 
 ## Tests
 

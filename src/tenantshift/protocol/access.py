@@ -18,9 +18,16 @@ PUBLIC = "public"
 DATA_ROLES = frozenset(("pg_read_all_data", "pg_write_all_data"))
 OBSERVER_ROLES = DATA_ROLES | {"pg_read_all_stats"}
 """Their members see the rows or the statements of every database of the server."""
+LARGE_OBJECT_ROLE = "pg_lo_compat_privileges"
+"""Stands for the setting `lo_compat_privileges`, with which a login can use all large objects."""
 RESTRICTION_COMMAND = "`tenantshift tenant roles --all --restrict`"
 
 _ROW_SECURITY_BYPASS = "BYPASSRLS"
+_CAUSES = {
+    PUBLIC: "PUBLIC",
+    _ROW_SECURITY_BYPASS: _ROW_SECURITY_BYPASS,
+    LARGE_OBJECT_ROLE: "lo_compat_privileges",
+}
 _SERVER_WIDE_ATTRIBUTES = frozenset(("CREATEROLE", "REPLICATION"))
 
 
@@ -221,10 +228,10 @@ def describe_password_fix(name: str) -> str:
 
 def describe_gain(login: str, role: str, subject: str, is_restrictable: bool) -> RoleConflict:
     """`role` gives `login` access to `subject`. `is_restrictable`: a loss of CONNECT ends that."""
-    cause = {PUBLIC: "PUBLIC", _ROW_SECURITY_BYPASS: role}.get(role, f'role "{role}"')
+    cause = _CAUSES.get(role, f'role "{role}"')
     problem = f'login "{login}" would gain access to {subject} through {cause}'
     acceptance = f"accept that with `tenantshift tenant roles --all --exclude {shlex.quote(login)}`"
-    if is_restrictable and role not in DATA_ROLES:
+    if is_restrictable and role not in (*DATA_ROLES, LARGE_OBJECT_ROLE):
         return RoleConflict(problem, f"run {RESTRICTION_COMMAND}, or {acceptance}")
-    fix = "give the login the same memberships and attributes on both servers"
+    fix = "give the login the same memberships, attributes and settings on both servers"
     return RoleConflict(problem, f"{fix}, or {acceptance}")

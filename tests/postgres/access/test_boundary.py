@@ -2,6 +2,7 @@
 
 import json
 
+import psycopg
 import pytest
 
 from tests.postgres.access.isolation import remove_tenants_afterwards
@@ -82,8 +83,13 @@ def test_default_grants_move_between_all_versions_and_stay_the_same(cluster, ten
         "GRANT SELECT ON note TO PUBLIC",
         "GRANT SELECT (id) ON note TO PUBLIC",
         "CREATE FUNCTION f() RETURNS int SECURITY DEFINER RETURN (TABLE note)",
+        "CREATE FUNCTION f() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN END'",
+        "CREATE SCHEMA jobs; CREATE FUNCTION jobs.f() RETURNS int SECURITY DEFINER "
+        "RETURN (TABLE note); CREATE FUNCTION f() RETURNS int RETURN jobs.f()",
+        "CREATE SCHEMA jobs; CREATE TABLE jobs.queue (); GRANT SELECT ON jobs.queue TO PUBLIC",
+        "SELECT lo_create(0); ALTER DATABASE {0} SET lo_compat_privileges = on",
     ],
-    ids=["table", "column", "function"],
+    ids=["table", "column", "function", "trigger", "called function", "private schema", "setting"],
 )
 def test_targets_owners_gain_no_access_through_public(cluster, tenant, grant):
     execute_in_database(tenant, f"REVOKE SELECT ON note FROM PUBLIC; {grant}")
@@ -273,6 +279,17 @@ def test_table_of_a_predefined_group_is_compared(cluster, tenant):
     tenant.assert_refusal_is_announced('through role "pg_monitor"')
 
 
+def test_login_that_can_use_all_large_objects_is_compared(cluster, tenant):
+    execute_in_database(tenant, "REVOKE SELECT ON note FROM PUBLIC")
+    tenant.execute(TARGET, f"CREATE ROLE {{0}}_legacy {LOGIN}")
+    tenant.execute(TARGET, "ALTER ROLE {0}_legacy SET lo_compat_privileges = on")
+    assert not get_blocked_reason(cluster, "move", tenant.name, f"--to={TARGET}")
+    execute_in_database(tenant, "SELECT lo_create(0)")
+    tenant.assert_refusal_is_announced("through lo_compat_privileges")
+    other = create_private_tenant(cluster, TARGET, f"{tenant.name}_legacy")
+    other.assert_refusal_is_announced(f'"{tenant.name}" through lo_compat', SOURCE)
+
+
 def create_shared_group(cluster, tenant):
     """Return the target's tenant. Each tenant lets `{0}_readers` read, as does a third one."""
     customers = [
@@ -325,12 +342,65 @@ def test_stored_password_shows_whether_only_the_salts_differ(cluster, tenant, ta
         cluster.run_json("tenant", "delete", name)
     if target_password == "first":
         assert list_errors(cluster) == []
-        tenant.move()
+        with tenant.connect() as connection:
+            connection.execute("TABLE note")
+            tenant.move()
+            connection.execute("TABLE note")
         assert can_read(cluster, TARGET, tenant.name, tenant.owner)
     else:
         tenant.assert_refusal_is_announced("another password hash")
     assert tenant.execute(TARGET, query) == expected
     assert can_read(cluster, TARGET, other.name, tenant.owner, target_password)
+
+
+def test_created_tenant_accepts_an_owner_whose_hash_has_another_salt(cluster, tenant):
+    """adoption-3."""
+    name = f"{tenant.name}-new"
+    tenant.assert_can_read()
+    tenant.execute(TARGET, f"CREATE ROLE {{0}} {LOGIN}")
+    cluster.run_json("tenant", "create", name, f"--server={TARGET}", f"--owner={tenant.owner}")
+    for item in (name, tenant.name):
+        url = cluster.get_tenants()[item]["connection_url"]
+        with psycopg.connect(url, password="first") as connection:
+            connection.execute("SELECT")
+
+
+def test_ordinary_tenants_leave_and_return_without_an_operator(create_cluster):
+    """Some have their own owners, some share one, and one group reads all of them."""
+    versions = {SOURCE: 15, TARGET: 18}
+    cluster = create_postgres_cluster(
+        create_cluster,
+        servers=[{"name": name, "postgres_version": value} for name, value in versions.items()],
+        app_server_count=0,
+        orchestrator_count=1,
+        hooks={"patch": ["true"]},
+    )
+    for server in versions:
+        with connect_to_server(cluster, server) as connection:
+            connection.execute(
+                f"CREATE ROLE provisioner {LOGIN} CREATEROLE;"
+                f"CREATE ROLE monitor {LOGIN} IN ROLE pg_monitor; CREATE ROLE app {LOGIN}"
+            )
+    tenants = [AdoptedTenant(cluster, creator="provisioner", accepts_public=False) for _ in "abc"]
+    tenants += [AdoptedTenant(cluster, owner="app", accepts_public=False) for _ in "ab"]
+    tenants[0].execute(SOURCE, f"CREATE ROLE readers; CREATE ROLE former {LOGIN} IN ROLE readers")
+    for tenant in tenants:
+        execute_in_database(tenant, "REVOKE ALL ON note FROM PUBLIC; GRANT ALL ON note TO readers")
+
+    assert not get_blocked_reason(cluster, "drain", SOURCE)
+    cluster.run_json("drain", SOURCE)
+    tenants[0].execute(TARGET, "REVOKE readers FROM former", f"CREATE ROLE later {LOGIN}")
+    tenants[0].execute(TARGET, "GRANT readers TO later", "ALTER ROLE {0} PASSWORD 'second'")
+    cluster.run_json("rebuild", SOURCE, "--hook=patch")
+    assert list_errors(cluster) == []
+    assert not get_blocked_reason(cluster, "drain", TARGET, "--allow-downgrade")
+    cluster.run_json("drain", TARGET, "--allow-downgrade")
+
+    assert {move["phase"] for move in cluster.list_moves()} == {"succeeded"}
+    for tenant in tenants:
+        tenant.assert_can_read(password="second" if tenant is tenants[0] else "first")
+        reads = [can_read(cluster, SOURCE, tenant.name, role) for role in ("former", "later")]
+        assert reads == [False, True]
 
 
 def test_tables_of_the_former_role_history_are_dropped(create_cluster):

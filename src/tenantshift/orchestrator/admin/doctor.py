@@ -22,7 +22,7 @@ from tenantshift.orchestrator.admin.upgrade_preflight import (
 from tenantshift.orchestrator.core.command_sender import get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.postgres.gateways import diagnose_gateways
-from tenantshift.orchestrator.postgres.password_rotation import copy_verifier
+from tenantshift.orchestrator.postgres.role_sync import copy_verifier
 from tenantshift.protocol.access import RoleConflict, RoleGraph
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import TenantshiftError

@@ -11,17 +11,31 @@ from tenantshift.postgres.schema.stored_code import IGNORED_OBJECTS_QUERY
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.state.ownership import OWNER_EXPRESSION
-from tenantshift.protocol.access import OBSERVER_ROLES, PUBLIC, Boundary, RoleGraph, RoleNode
+from tenantshift.protocol.access import (
+    LARGE_OBJECT_ROLE,
+    OBSERVER_ROLES,
+    PUBLIC,
+    Boundary,
+    RoleGraph,
+    RoleNode,
+)
 
 _IS_UNRESTRICTED = (
     "(rolsuper OR rolcreaterole AND current_setting('server_version_num')::int < 160000)"
 )
+_IS_LO_COMPATIBLE = "current_setting('lo_compat_privileges')::bool"
 # to_jsonb reads the membership options that PostgreSQL 16 added. OFFSET forces index probes.
 # Memberships are found from their groups, because a provisioning role has one for each tenant.
 _GRAPH_QUERY = f"""
-WITH RECURSIVE selected(oid) AS (
+WITH RECURSIVE lo_readers(oid) AS (
+    SELECT oid FROM pg_authid WHERE {_IS_LO_COMPATIBLE}
+    UNION SELECT setrole FROM pg_db_role_setting, unnest(setconfig) setting
+    WHERE setdatabase = 0 AND CASE WHEN starts_with(setting, 'lo_compat_privileges=')
+        THEN split_part(setting, '=', 2)::bool END),
+selected(oid) AS (
     SELECT oid FROM pg_authid
     WHERE %s OR rolname = ANY(%s::name[]) OR rolbypassrls OR {_IS_UNRESTRICTED}
+        OR oid IN (TABLE lo_readers)
     UNION SELECT member FROM selected, LATERAL (
         SELECT member FROM pg_auth_members WHERE roleid = selected.oid OFFSET 0) members),
 options AS (
@@ -36,8 +50,10 @@ options AS (
         WHERE roleid = selected.oid OFFSET 0) grants
     GROUP BY member, roleid),
 memberships AS (
-    SELECT member AS oid, json_object_agg(pg_get_userbyid(roleid), names)::text AS groups
-    FROM options GROUP BY member)
+    SELECT oid, json_object_agg(name, names)::text AS groups FROM (
+        SELECT member, pg_get_userbyid(roleid), names FROM options
+        UNION ALL SELECT oid, '{LARGE_OBJECT_ROLE}', '{{INHERIT}}' FROM lo_readers
+    ) items(oid, name, names) GROUP BY oid)
 SELECT rolname, rolcanlogin AND NOT starts_with(rolname, '{INTERNAL_ROLE_PREFIX}'),
     coalesce(groups, '{{}}'),
     CASE WHEN coalesce(rolvaliduntil > now(), true) AND NOT rolsuper THEN rolpassword END,
@@ -65,29 +81,33 @@ WHERE dbid = (SELECT oid FROM pg_database WHERE datname = %s) AND refclassid = '
 GROUP BY refobjid
 """
 # By default PUBLIC can read no row. An extension's reference tables are not the tenant's data.
-# A privilege of PUBLIC counts for the roles that can use its schema; pg_shdepend has the others.
+# Only a lookup by name checks a schema's USAGE, so that protects a function only if no object
+# refers to it. A trigger needs a privilege on its table, but any role can create a temporary one.
 _UNRECORDED_GRANTEES_QUERY = f"""
 WITH grants AS (
     SELECT DISTINCT grantee, namespace FROM (
-        SELECT tableoid, oid, relnamespace, relacl FROM pg_class WHERE oid >= 16384
-        UNION ALL SELECT c.tableoid, c.oid, relnamespace, attacl
-            FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+        SELECT tableoid, oid, 0::oid, relacl FROM pg_class WHERE oid >= 16384
+        UNION ALL SELECT 'pg_class'::regclass, attrelid, 0, attacl FROM pg_attribute
             WHERE attrelid >= 16384 AND attacl IS NOT NULL
-        UNION ALL SELECT tableoid, oid, pronamespace, coalesce(proacl, acldefault('f', proowner))
-            FROM pg_proc WHERE oid >= 16384 AND prosecdef
-                AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
+        UNION ALL SELECT tableoid, oid, CASE WHEN EXISTS (
+                SELECT FROM pg_depend WHERE (refclassid, refobjid) = (p.tableoid, p.oid)
+                    AND classid <> 'pg_trigger'::regclass) THEN 0 ELSE pronamespace END,
+            coalesce(proacl, acldefault('f', proowner))
+            FROM pg_proc p WHERE oid >= 16384 AND prosecdef
+                AND prorettype <> 'event_trigger'::regtype
         UNION ALL SELECT tableoid, oid, 0, lomacl FROM pg_largeobject_metadata
             WHERE lomacl IS NOT NULL
-        UNION ALL SELECT tableoid, oid, defaclnamespace, defaclacl FROM pg_default_acl
-            WHERE defaclobjtype = 'r'
+        UNION ALL SELECT tableoid, oid, 0, defaclacl FROM pg_default_acl WHERE defaclobjtype = 'r'
     ) objects(catalog, id, namespace, acl), aclexplode(nullif(acl, '{{}}'))
     WHERE grantee < 16384 AND (catalog, id) NOT IN ({IGNORED_OBJECTS_QUERY}))
-SELECT DISTINCT {_GRANTEE_NAME} FROM (
+SELECT {_GRANTEE_NAME} FROM (
     SELECT grantee FROM grants WHERE grantee <> 0 OR namespace = 0
     UNION SELECT acl.grantee FROM grants JOIN pg_namespace n ON n.oid = namespace,
         aclexplode(nullif(nspacl, '{{}}')) acl
     WHERE grants.grantee = 0 AND privilege_type = 'USAGE' AND acl.grantee < 16384) grantees
 WHERE grantee NOT IN (10, 'pg_database_owner'::regrole::oid)
+UNION SELECT CASE WHEN {_IS_LO_COMPATIBLE} THEN '{PUBLIC}' ELSE '{LARGE_OBJECT_ROLE}' END
+WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
 """
 _MEMBERSHIPS_DECODER = msgspec.json.Decoder(dict[str, list[str]])
 

@@ -7,7 +7,7 @@ from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.roles import SET_LOCK_TIMEOUT, DatabaseRoles
 from tenantshift.postgres.sql.quoting import quote_identifier
 from tenantshift.postgres.sql.server import PostgresServer
-from tenantshift.protocol.access import OBSERVER_ROLES, PUBLIC
+from tenantshift.protocol.access import LARGE_OBJECT_ROLE, OBSERVER_ROLES, PUBLIC
 from tenantshift.protocol.postgres import RoleKind
 
 
@@ -21,7 +21,9 @@ async def restrict_connections(
     boundary, properties = required.boundary, await read_properties(server, database)
     assert boundary is not None
     logins = {role.name: role for role in required.roles if role.can_log_in or role.verifier}
-    if not (added_names or boundary.grantees - logins.keys() - {properties.owner}):
+    if not (
+        added_names or boundary.grantees - logins.keys() - {properties.owner, LARGE_OBJECT_ROLE}
+    ):
         return
     graph, subject = await read_role_graph(server), f"ON DATABASE {quote_identifier(database)}"
     revoked = boundary.connectors - logins.keys() - OBSERVER_ROLES - {properties.owner}

@@ -1,13 +1,16 @@
 """Predicts a target's role graph after a move, before the move changes any role."""
 
+import re
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from tenantshift.postgres.access.vacant_roles import VacantRoles
 from tenantshift.postgres.schema.roles import DatabaseRoles, PlannedGrant
-from tenantshift.protocol.access import RoleGraph, RoleNode
+from tenantshift.protocol.access import LARGE_OBJECT_ROLE, RoleGraph, RoleNode
 from tenantshift.protocol.postgres import DatabaseRole, RoleKind
+
+_LO_COMPAT_SETTING = re.compile("lo_compat_privileges=(on|[ty1])", re.IGNORECASE)
 
 
 class RoleChanges(NamedTuple):
@@ -36,6 +39,8 @@ class RoleChanges(NamedTuple):
         nodes, roles = dict(graph.nodes), {role.name: role for role in self.required.roles}
         for name in self.defined_names:
             role, memberships = roles[name], nodes[name].memberships if name in nodes else {}
+            if any(map(_LO_COMPAT_SETTING.match, role.settings)):
+                memberships = memberships | {LARGE_OBJECT_ROLE: ["INHERIT"]}
             can_log_in = role.can_log_in and role.kind is not RoleKind.REFERENCED
             nodes[name] = RoleNode(can_log_in, memberships, role.verifier)
         for group, member in self.vacant.revocations:
