@@ -40,6 +40,13 @@ CREATE FUNCTION get_rank(int) RETURNS int IMMUTABLE RETURN $1 + 0;
 CREATE TABLE sale AS SELECT generate_series(1, 2) AS id; CREATE INDEX by_day ON sale (get_rank(id));
 CREATE OR REPLACE FUNCTION get_rank(int) RETURNS int IMMUTABLE RETURN 3 - $1;
 """
+REPLACED_WRAPPER = """
+CREATE FUNCTION parse_text(text) RETURNS tsvector IMMUTABLE RETURN to_tsvector('simple', $1);
+CREATE TABLE sale AS SELECT 'dogs' AS note;
+CREATE INDEX by_day ON sale USING gin (parse_text(note));
+CREATE OR REPLACE FUNCTION parse_text(text) RETURNS tsvector IMMUTABLE
+    RETURN to_tsvector('english', $1);
+"""
 CAST = """
 CREATE TABLE sale (value {}); CREATE INDEX by_day ON sale ((value::text));
 SET LOCAL {}; INSERT INTO sale VALUES ({});
@@ -81,6 +88,7 @@ def accept_difference(servers, pair, name):
         CAST.format("bytea", "bytea_output = escape", "'a'"),
         CAST.format("float8", "extra_float_digits = -5", "pi()"),
         FAILING_FUNCTION,
+        REPLACED_WRAPPER,
         SALES.format(*PROCEDURAL, "(get_day(sold_at))")
         + "ALTER DATABASE :database SET enable_indexscan = off;"
         + "ALTER DATABASE :database SET enable_bitmapscan = off;"
@@ -94,7 +102,7 @@ def accept_difference(servers, pair, name):
         *("btree", "hash", "missing_rows", "additional_rows", "secured", "citext"),
         *("gin", "gist", "text_search", "additional_lexeme", "late_rows", "same_initial"),
         *("last_of_many_rows", "swapped_keys", "null_in_other_column", "null_key", "other_index"),
-        *("bytea_cast", "float_cast", "failing_check"),
+        *("bytea_cast", "float_cast", "failing_check", "replaced_wrapper"),
         *("disabled_index_scans", "replaced_function"),
     ],
 )
@@ -128,7 +136,7 @@ def test_wrong_entry_in_the_last_round_is_refused(servers, strategy, key, defini
 
 def test_index_without_a_lookup_operator_is_refused(servers):
     script = """-- setup
-    CREATE FUNCTION list_tags(text) RETURNS text[] IMMUTABLE RETURN ARRAY[$1];
+    CREATE FUNCTION list_tags(text) RETURNS text[] IMMUTABLE RETURN ARRAY[$1, now()::text];
     CREATE TABLE item AS SELECT 'a' AS name;
     CREATE INDEX by_tag ON item USING hash (name) WHERE cardinality(list_tags(name)) > 0"""
     DatabasePair(servers, parse_case(script)).assert_move_is_refused("dump", "offers no lookup")
@@ -176,7 +184,7 @@ def test_consistent_indexes_of_other_access_methods_are_checked_and_move(servers
     CREATE EXTENSION pg_trgm; CREATE EXTENSION btree_gist; CREATE EXTENSION hstore;
     CREATE EXTENSION intarray;
     CREATE FUNCTION fold(text) RETURNS text LANGUAGE plpgsql IMMUTABLE
-        AS 'BEGIN RETURN lower($1); END';
+        AS 'BEGIN PERFORM; RETURN lower($1); END';
     CREATE TABLE note AS SELECT unnest(ARRAY['', NULL, 'A b', $$it' 's \ & 'x$$, 'A b']) AS body;
     CREATE INDEX ON note USING gin (fold(body) gin_trgm_ops, hstore('a', fold(body)));
     CREATE INDEX ON note USING gist (fold(body) gist_trgm_ops, fold(body), point(length(body), 1));

@@ -59,6 +59,15 @@ CHANGED_BEHAVIORS = {
         "file:unaccent.rules",
     ),
     "ambiguous_path": (TWO_RATE_TABLES, "path:public.get_factor()"),
+    "name_lookup_in_view": (
+        """CREATE TABLE item AS SELECT 'item' AS name;
+        CREATE MATERIALIZED VIEW size AS SELECT pg_table_size(name::regclass) > 0 FROM item""",
+        "path:public.size",
+    ),
+    "reserved_variable": (
+        build_function("RETURN system_user", "text", "system_user text = 'batch';"),
+        "built-in:system_user",
+    ),
     "new_keyword": (
         "CREATE FUNCTION json_value(jsonb, text) RETURNS text RETURN $1 ->> $2",
         "built-in:json_value",
@@ -171,7 +180,10 @@ CREATE EXTENSION unaccent;
 CREATE FUNCTION date_add(date, int) RETURNS date RETURN $1 + $2;
 CREATE FUNCTION pick(uuid, uuid) RETURNS uuid RETURN greatest($1, $2);
 CREATE AGGREGATE max(uuid) (sfunc = pick, stype = uuid);
-CREATE TABLE payload (json text, json_value text, lc_collate text);
+CREATE TABLE payload (json text CHECK (json <> 'system_user'), json_value text, lc_collate text);
+CREATE TYPE shape AS ENUM ('dot');
+CREATE FUNCTION json(shape) RETURNS json RETURN to_json($1);
+CREATE CAST (shape AS json) WITH FUNCTION json(shape);
 {build_function("OPEN items; FETCH items INTO id; CLOSE items -- system_user" + chr(10),
                 "void", "id int; items CURSOR FOR SELECT count(*) FROM pg_stat_bgwriter;")}
 SET check_function_bodies = off;
@@ -193,6 +205,9 @@ CREATE FUNCTION convert_amount(int) RETURNS int RETURN $1 * get_factor();
 CREATE VIEW converted AS SELECT convert_amount(10) AS amount;
 CREATE MATERIALIZED VIEW revenue AS TABLE converted;
 CREATE FUNCTION fold_name(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower(unaccent($1))';
+CREATE EXTENSION citext;
+CREATE FUNCTION is_admin(citext) RETURNS bool LANGUAGE sql AS $$ SELECT $1 IN ('ADMIN') $$;
+CREATE MATERIALIZED VIEW administrator AS SELECT is_admin('admin');
 CREATE FUNCTION add_one(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 1';
 CREATE FUNCTION count_rates() RETURNS int8 LANGUAGE sql AS 'SELECT count(*) FROM rate';
 CREATE TABLE person (id serial PRIMARY KEY, name text, latitude float8 DEFAULT 1);
@@ -249,8 +264,10 @@ def test_maintenance_finds_the_names_in_function_bodies(servers, versions):
 
     pair.write_to_tenant("REFRESH MATERIALIZED VIEW revenue; REINDEX TABLE person; ANALYZE person")
     assert pair.fetch_rows("TABLE revenue") == [(20,)]
+    pair.write_to_tenant("REFRESH MATERIALIZED VIEW administrator")
+    assert pair.fetch_rows("TABLE administrator") == [(True,)]
     pinned = pair.fetch_rows("SELECT proname FROM pg_proc WHERE proconfig::text ~ 'pg_tenantshift'")
-    assert sorted(pinned) == [("fold_name",), ("get_factor",), ("ll_to_earth",)]
+    assert sorted(pinned) == [("fold_name",), ("get_factor",), ("is_admin",), ("ll_to_earth",)]
     assert pair.get_blocked_reason(SOURCE) is None
     pair.assert_equal_on_source_version(versions)
 

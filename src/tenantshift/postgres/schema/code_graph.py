@@ -188,7 +188,7 @@ class CodeGraph:
                     if name.qualifier is None:
                         body.unqualified_objects.add(item)
 
-    def _list_reachable_nodes(
+    def list_reachable_nodes(
         self, starts: Iterable[Node], is_followed: Callable[[FunctionBody], bool]
     ) -> set[Node]:
         reached, remaining = set(), list(starts)
@@ -204,12 +204,12 @@ class CodeGraph:
         self, starts: Iterable[Node], is_followed: Callable[[FunctionBody], bool] = lambda _: True
     ) -> dict[Node, FunctionBody]:
         """Return the interpreted functions that `starts` reach through those that `is_followed`."""
-        nodes = self._list_reachable_nodes(starts, is_followed)
+        nodes = self.list_reachable_nodes(starts, is_followed)
         return {node: self._bodies[node] for node in sorted(nodes & self._bodies.keys())}
 
     def list_settings(self, start: Node) -> set[str | None]:
         """Return the lowercase names of the settings that `start` reads. None is a computed one."""
-        nodes = self._list_reachable_nodes([start], lambda _: True)
+        nodes = self.list_reachable_nodes([start], lambda _: True)
         return set().union(*(self._setting_names.get(node, ()) for node in nodes))
 
     def find_ambiguous_name(self, body: FunctionBody) -> str | None:

@@ -16,6 +16,7 @@ import msgspec
 
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.protocol.errors import RefusedError
 
 MAX_CACHED_PROBES = 64
 UNPROBED_LIBC_RANGES = (range(0x10000, 0x1F000), range(0x1FB00, 0x40000))
@@ -25,9 +26,9 @@ UNPROBED_LIBC_RANGES = (range(0x10000, 0x1F000), range(0x1FB00, 0x40000))
 USED_COLLATIONS = r"""
 SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_collation'::regclass
 UNION SELECT oid FROM pg_collation WHERE collname IN (
-    SELECT coalesce(captures[1], lower(captures[2])) FROM pg_proc, regexp_matches(
-        CASE WHEN oid >= 16384 AND strpos(lower(prosrc COLLATE "C"), 'collate') > 0 THEN prosrc END,
-        '\mcollate\s+(?:\w+\.)?(?:"([^"]+)"|(\w+))', 'gi') captures)
+    SELECT coalesce(captures[1], lower(captures[2])) FROM pg_proc,
+        regexp_matches(prosrc, '\mcollate\s+(?:\w+\.)?(?:"([^"]+)"|(\w+))', 'gi') captures
+    WHERE oid >= 16384 AND strpos(lower(prosrc COLLATE "C"), 'collate') > 0)
     AND collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding())) AND collprovider <> 'd'
 UNION SELECT oid FROM pg_collation c WHERE oid < 12000 AND collprovider IN ('i', 'b') AND (
     oid IN (SELECT attcollation FROM pg_attribute UNION SELECT unnest(indcollation) FROM pg_index)
@@ -117,6 +118,9 @@ async def find_changed_characters(
 ) -> dict[str, frozenset[str]]:
     """Return the characters that differ in the session's database, by collation."""
     probes = await probe_collations(server, session) if source_probes else {}
+    for name in sorted(source_probes.keys() - probes.keys()):
+        if not await session.fetch_value("SELECT to_regcollation(%s)", name):
+            raise RefusedError(f"collation {name} is missing on the target: install its locale")
     return {
         name: await asyncio.to_thread(compare_probes, expected, probes[name])
         for name, expected in source_probes.items()

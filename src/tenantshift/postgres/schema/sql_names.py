@@ -6,10 +6,11 @@ from typing import NamedTuple
 OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?"
 
 _COMMENT_OR_QUOTED_TEXT = re.compile(
-    r"""(\b[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*")|--[^\n]*|/\*.*?\*/""", re.DOTALL
+    r"""(\b[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"|(\$(?:[^\W\d]\w*)?\$).*?\2)|--[^\n]*|/\*.*?\*/""",
+    re.DOTALL,
 )
 _NAME = re.compile(
-    r"""(?P<dot>\.\s*)?(?:"(?P<quoted>[\w$ -]+)"|(?P<word>[^\W\d][\w$]*)"""
+    r"""(?P<dot>\.\s*)?(?:"(?P<quoted>[^"'\n]{1,63})"|(?P<word>[^\W\d][\w$]*)"""
     rf"|(?P<operator>[{re.escape(OPERATOR_CHARACTERS)}]+))(?=(?P<call>\s*\()?)"
 )
 _IMPLICIT_OPERATORS = {
@@ -30,6 +31,11 @@ class SqlName(NamedTuple):
 
 def remove_comments(code: str) -> str:
     return _COMMENT_OR_QUOTED_TEXT.sub(lambda match: match[1] or " ", code)
+
+
+def remove_literals(code: str) -> str:
+    """Also remove the comments."""
+    return _COMMENT_OR_QUOTED_TEXT.sub(lambda match: match[0] if match[0][0] == '"' else " ", code)
 
 
 def find_names(code: str) -> set[SqlName]:

@@ -15,6 +15,7 @@ from tenantshift.postgres.schema.differences import format_acceptance_fix, is_ac
 from tenantshift.postgres.schema.settings import OwnerSettings, build_setting_statement
 from tenantshift.postgres.schema.substitute_owner import is_permission_error
 from tenantshift.postgres.schema.tables import COMPILED_LANGUAGES
+from tenantshift.postgres.schema.text_functions import STABLE_TEXT_TYPES, read_text_functions
 from tenantshift.postgres.schema.unsupported import read_accepted_differences
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import index_queries
@@ -25,36 +26,27 @@ from tenantshift.protocol.errors import FailureCause, RefusedError
 MIN_TIMEOUT_SECONDS = 30
 MIN_BYTES_PER_SECOND = 100 << 10
 """A slower check takes quadratic time, because each lookup returns a large part of the table."""
+MAX_REDUNDANT_CHECK_BYTES = 512 << 10
+"""Of the table of a proven index that is no B-tree. Its lookups can take quadratic time."""
 
-# The text of these types depends on no setting. That of `bytea` or `float8` does, although
-# PostgreSQL declares their output functions IMMUTABLE, like the XML constructors and `quote_ident`.
-_STABLE_TEXT_TYPES = """
-    bool int2 int4 int8 numeric text varchar bpchar name uuid json jsonb inet text[] varchar[]"""
 _VALUE_TYPE = r"(?:var|result|case|coalesce|minmax)type (\d+)"
 _USED_FUNCTIONS = r"""
-    SELECT FROM regexp_matches({0}::text, 'funcid (\d+)', 'g') captures
+    FROM regexp_matches({0}::text, 'funcid (\d+)', 'g') captures
     JOIN pg_proc p ON p.oid = captures[1]::oid"""
-_IS_EXTENSION_MEMBER = """EXISTS (
-    SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))"""
-_HAS_OWN_FUNCTION = f"""EXISTS ({_USED_FUNCTIONS} WHERE p.oid >= 16384
-    AND (prolang NOT IN {COMPILED_LANGUAGES} OR NOT {_IS_EXTENSION_MEMBER}))"""
-_HAS_UNSTABLE_TEXT = f"""(EXISTS ({_USED_FUNCTIONS} WHERE p.oid < 16384
+_OWN_FUNCTIONS = f"""SELECT p.oid::int8 {_USED_FUNCTIONS} WHERE p.oid >= 16384
+    AND (prolang NOT IN {COMPILED_LANGUAGES} OR NOT EXISTS (
+        SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e')))"""
+# PostgreSQL declares output functions, XML constructors and `quote_ident` IMMUTABLE, although
+# settings such as `bytea_output` change their results.
+_HAS_UNSTABLE_TEXT = f"""(EXISTS (SELECT {_USED_FUNCTIONS} WHERE p.oid < 16384
         AND (prorettype = 'cstring'::regtype OR proname = 'quote_ident'))
     OR strpos({{0}}::text, 'XMLEXPR') > 0 OR strpos({{0}}::text, 'COERCEVIAIO') > 0 AND EXISTS (
         SELECT FROM regexp_matches({{0}}::text, '{_VALUE_TYPE}', 'g')
             captures JOIN pg_type t ON t.oid = captures[1]::oid
-        WHERE typcategory <> 'S' AND t.oid <> ALL(
-            ARRAY['{"', '".join(_STABLE_TEXT_TYPES.split())}']::regtype[])))"""
-_IS_SUSPECT = f"coalesce({_HAS_OWN_FUNCTION} OR {_HAS_UNSTABLE_TEXT}, false)"
-# A body that only applies unaccent, lower, upper and trim to its arguments reads no setting.
-_FOLDING_TOKENS = r"\m(select|lower|upper|b?trim)\M|(\w+\.)?unaccent\M|::regdictionary|[$][0-9]|"
-_IS_FOLDING_ONLY = rf"""NOT {_HAS_UNSTABLE_TEXT} AND NOT EXISTS ({_USED_FUNCTIONS}
-    WHERE p.oid >= 16384 AND NOT (prolang = 14 AND prosrc <> '' AND regexp_replace(prosrc,
-        concat('{_FOLDING_TOKENS}', '[\s(),;'']|\m(', array_to_string(ARRAY(
-            SELECT name FROM unnest(proargnames) name WHERE name ~ '^\w+$'), '|'), ')\M'),
-        '', 'gi') = ''))
-    AND NOT EXISTS (SELECT FROM pg_proc p WHERE oid >= 16384 AND NOT {_IS_EXTENSION_MEMBER}
-        AND proname IN ('unaccent', 'lower', 'upper', 'btrim'))"""
+        WHERE typcategory <> 'S' AND typname NOT IN {STABLE_TEXT_TYPES}))"""
+_IS_SUSPECT = f"coalesce(EXISTS ({_OWN_FUNCTIONS}) OR {_HAS_UNSTABLE_TEXT}, false)"
+# One match excludes most indexes. The OIDs are those of `quote_ident` and `cstring`.
+_POSSIBLE_SUSPECT = "funcid (1282 |[0-9]{5})|COERCEVIAIO|XMLEXPR|funcresulttype 2275 "
 _OPERATOR = "format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)"
 _OPERATORS = """
     FROM pg_amop JOIN pg_operator o ON o.oid = amopopr
@@ -87,11 +79,12 @@ SELECT json_build_object(
     'table', format('%I.%I', nspname, relname), 'alias', quote_ident(relname),
     'predicate', coalesce(pg_get_expr(indpred, indrelid), 'true'),
     'size_bytes', pg_table_size(indrelid), 'keys', ({_KEYS}),
-    'is_folding_only', {_IS_FOLDING_ONLY.format("concat(indexprs, indpred)")},
+    'function_oids', ARRAY({_OWN_FUNCTIONS.format("concat(indexprs, indpred)")}),
+    'has_unstable_text', {_HAS_UNSTABLE_TEXT.format("concat(indexprs, indpred)")},
     'has_suspect_key', has_suspect_key, 'has_suspect_predicate', has_suspect_predicate)::text
 FROM (SELECT *, {_IS_SUSPECT.format("indexprs")} AS has_suspect_key,
         {_IS_SUSPECT.format("indpred")} AS has_suspect_predicate
-      FROM pg_index WHERE indexprs IS NOT NULL OR indpred IS NOT NULL OFFSET 0) indexes
+      FROM pg_index WHERE concat(indexprs, indpred) ~ '{_POSSIBLE_SUSPECT}' OFFSET 0) indexes
 JOIN pg_class c ON c.oid = indrelid JOIN pg_namespace n ON n.oid = relnamespace
 WHERE relkind IN ('r', 'm') AND relpersistence <> 't' AND relispopulated AND c.oid >= 16384
     AND (has_suspect_key OR has_suspect_predicate)
@@ -133,7 +126,8 @@ class _Index(Struct, frozen=True):
     predicate: str
     size_bytes: int  # of its table
     keys: list[IndexKey]
-    is_folding_only: bool
+    function_oids: set[int]  # without the compiled functions of extensions
+    has_unstable_text: bool
     has_suspect_key: bool
     has_suspect_predicate: bool
 
@@ -154,6 +148,8 @@ class IndexCheck:
         self._owner_settings = settings
         self._indexes = defaultdict[str, list[_Index]](list)  # by table
         self._checked_oids: set[int] = set()
+        self._proven_oids: set[int] = set()
+        """Every session computes the same entries for these, until a function is replaced."""
         self._stop_words: list[str] = []
         self.table_names: set[str] = set()
 
@@ -166,8 +162,11 @@ class IndexCheck:
         if not rows:
             return
         accepted = await read_accepted_differences(session)
+        text_functions = await read_text_functions(session)
         for index in (msgspec.json.decode(document, type=_Index) for (document,) in rows):
             self._indexes[index.table].append(index)
+            if not index.has_unstable_text and index.function_oids <= text_functions:
+                self._proven_oids.add(index.oid)
             if not is_accepted(f"index:{index.name}", accepted):
                 self._checked_oids.add(index.oid)
                 self.table_names.add(index.table)
@@ -177,16 +176,21 @@ class IndexCheck:
     async def check_rows(self, name: str, condition: str) -> None:
         source = self._reader.get_source(name)
         for index in (i for i in self._indexes[name] if i.oid in self._checked_oids):
+            is_proven = index.oid in self._proven_oids
+            if is_proven:  # Only a replaced function can show, and only in the existing rows.
+                self._checked_oids.remove(index.oid)
+                if not index.keys[0].ordering and index.size_bytes > MAX_REDUNDANT_CHECK_BYTES:
+                    continue
             scope = IndexScope(source, index.alias, index.predicate, condition)
             try:
                 is_checked = await self._check_index(index, scope)
             except SqlError as error:
                 # Under row security, no role may both read all rows and call the function.
-                if index.is_folding_only and is_permission_error(error):
+                if is_proven and is_permission_error(error):
                     continue
                 problem = f"cannot be compared with its functions ({error})"
                 raise index.refuse(problem, "remove that cause") from None
-            if not is_checked:
+            if not is_checked and not is_proven:
                 raise index.refuse(
                     "offers no lookup that shows its entries", "drop it for the move"
                 )

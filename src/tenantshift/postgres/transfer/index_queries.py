@@ -48,15 +48,17 @@ class IndexScope(NamedTuple):
     def _positions(self) -> str:
         return f"SELECT t.ctid FROM {self.source} t WHERE {self.condition}"
 
+    @property
+    def is_in_scope(self) -> str:
+        return "true" if self.condition == ALL_ROWS else f"{self.alias}.ctid IN ({self._positions})"
+
     def build_violation(self, expected: str) -> str:
         """Return a filter for the rows in scope for which `expected` is not true.
 
         The CASE keeps the planner from answering it with an index.
         """
-        is_in_scope = f"{self.alias}.ctid IN ({self._positions})"
-        if self.condition == ALL_ROWS:
-            is_in_scope = "true"
-        return f"CASE WHEN {is_in_scope} THEN CASE WHEN {expected} THEN false ELSE true END END"
+        violation = f"CASE WHEN {expected} THEN false ELSE true END"
+        return f"CASE WHEN {self.is_in_scope} THEN {violation} END"
 
 
 def _build_order(keys: list[IndexKey]) -> str:
@@ -106,6 +108,7 @@ def build_key_query(scope: IndexScope, keys: list[IndexKey], count: int, null_pa
                 SELECT * FROM tenantshift_checked WHERE tenantshift_group = tenantshift_number
                 OFFSET 0) g, LATERAL (
                 SELECT {scope.alias}.ctid {scope.lookup} AND {" AND ".join(conditions)}
+                    AND CASE WHEN {scope.is_in_scope} THEN true END
                 {_build_order(keys[count - 1 :])} OFFSET 0) found)"""
 
 

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from tenantshift.postgres.schema.differences import Difference
+from tenantshift.postgres.schema.sql_names import SqlName, find_names, remove_literals
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.upgrades.code_texts import CodeText
@@ -19,6 +20,8 @@ SELECT name, coalesce(json_agg(json_build_array(subject, ARRAY(
 FROM (
     SELECT proname, pronamespace, 'function ' || oid::regprocedure, proargtypes::oid[],
         pronargdefaults, provariadic <> 0 FROM pg_proc
+    -- A cast finds its function without the name, like `json(geometry)` of PostGIS.
+    WHERE oid NOT IN (SELECT castfunc FROM pg_cast WHERE castfunc >= 16384)
     UNION ALL SELECT oprname, oprnamespace, 'operator ' || oid::regoperator,
         array_remove(ARRAY[oprleft, oprright], 0), 0, false FROM pg_operator
 ) routines(name, namespace, subject, types, optional_count, is_variadic)
@@ -100,6 +103,7 @@ class NameUses(Struct, frozen=True):
     routines: dict[str, list[Routine]]  # its own
     objects: list[tuple[str, str, str]]  # the name, kind and description of its other ones
     mentions: dict[str, str]  # an object whose code contains the name
+    identifiers: dict[str, str]  # the same, without the literals that are no statements
     calls: dict[str, str]  # the same for the name of a function
     column_uses: list[tuple[str, str, str]]  # an object, a system relation, and a column or "*"
     configured_settings: set[str]  # of the database, its roles and its functions
@@ -127,6 +131,7 @@ async def read_name_uses(
         routines,
         await session.fetch_rows(_OWN_NAMES_QUERY),
         {name.text: code.subject for code in texts for name in code.names},
+        {name.text: code.subject for code in texts for name in _list_identifiers(code)},
         {name.text: code.subject for code in texts for name in code.names if name.is_call},
         [],
         {item.partition("=")[0].lower() for item in settings},
@@ -135,6 +140,11 @@ async def read_name_uses(
     source = await _read_built_ins(server, uses.list_names())
     column_uses = [use for code in texts for use in _find_column_uses(code, source)]
     return msgspec.structs.replace(uses, source=source, column_uses=column_uses)
+
+
+def _list_identifiers(code: CodeText) -> set[SqlName]:
+    is_dynamic = any(name.text == "execute" for name in code.names)
+    return code.names if is_dynamic else find_names(remove_literals(code.text))
 
 
 def _find_column_uses(code: CodeText, source: BuiltIns) -> Iterator[tuple[str, str, str]]:
@@ -185,7 +195,7 @@ def _find_hidden_objects(uses: NameUses, target: BuiltIns) -> Iterator[Differenc
         for built_in in target.routines.get(name, []):
             if built_in.arguments not in known_arguments:
                 conflicts[name] += [r.subject for r in routines if _competes_with(r, built_in)]
-    for name, subject in uses.mentions.items():
+    for name, subject in uses.identifiers.items():
         if target.keywords.get(name) == "R" != source.keywords.get(name):
             conflicts[name].append(f"a name in {subject}")
     for name, subjects in sorted(conflicts.items()):

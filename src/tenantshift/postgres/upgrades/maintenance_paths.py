@@ -3,7 +3,7 @@
 import re
 from collections.abc import Container
 
-from tenantshift.postgres.schema.code_graph import CodeGraph, FunctionBody, read_roots
+from tenantshift.postgres.schema.code_graph import CodeGraph, FunctionBody, Root, read_roots
 from tenantshift.postgres.schema.corrections import PINNED_PATH_MARKER
 from tenantshift.postgres.schema.differences import Difference, is_accepted
 from tenantshift.postgres.sql.quoting import quote_identifier
@@ -15,6 +15,21 @@ _PATH_ITEM = re.compile(r'"((?:[^"]|"")*)"|([^\s,]+)')
 _PINNED_FUNCTIONS_QUERY = f"""
 SELECT oid FROM pg_proc, unnest(proconfig) item
 WHERE item ~ '^search_path=.*, {PINNED_PATH_MARKER}$'
+"""
+# Parsed code can still convert between names and OIDs when it runs. Text search names in
+# `pg_catalog` resolve under any path.
+_NAME_LOOKUPS_QUERY = """
+SELECT catalog, oid FROM (
+    SELECT 'pg_rewrite', oid, ev_action::text FROM pg_rewrite WHERE oid >= 16384
+    UNION ALL SELECT 'pg_proc', oid, prosqlbody::text FROM pg_proc WHERE oid >= 16384
+) trees(catalog, oid, tree), (
+    SELECT concat(':funcid (', string_agg(oid::text, '|'), ') |SQLVALUEFUNCTION :op 14 ')
+    FROM pg_proc WHERE oid < 16384 AND proname ~ '^(current_schemas?|to_reg.*|regclass)$'
+) calls(call_pattern), (
+    SELECT concat(':resulttype (', string_agg(oid::text, '|'), ') ') FROM pg_type
+    WHERE typname IN ('regclass', 'regtype', 'regproc', 'regprocedure') OR typname = 'regconfig'
+        AND EXISTS (SELECT FROM pg_ts_config WHERE oid >= 16384)) casts(cast_pattern)
+WHERE tree ~ call_pattern OR strpos(tree, 'COERCEVIAIO') > 0 AND tree ~ cast_pattern
 """
 _QUOTED_SIGNATURE_QUERY = "SELECT id, id::regprocedure::text FROM unnest(%s::oid[]) id"
 
@@ -31,6 +46,27 @@ def _list_required_schemas(body: FunctionBody) -> set[str]:
         for item in body.unqualified_objects
         if not (body.is_extension_member and item.node[0] == "pg_operator")
     }
+
+
+def _inherits_path(body: FunctionBody) -> bool:
+    return not body.search_path
+
+
+async def _find_name_lookups(
+    session: SqlSession, graph: CodeGraph, roots: list[Root]
+) -> list[Difference]:
+    lookups = set(await session.fetch_rows(_NAME_LOOKUPS_QUERY))
+    return [
+        Difference(
+            f"path:{root.name}",
+            f"{root.kind} {root.name} converts between names and OIDs with the caller's "
+            "search_path, which the target replaces during REFRESH, ANALYZE and REINDEX",
+            "do that in a function with SET search_path",
+            "each of those names is qualified",
+        )
+        for root in roots
+        if lookups and lookups & graph.list_reachable_nodes([root.node], _inherits_path)
+    ]
 
 
 async def _build_alterations(session: SqlSession, paths: dict[int, str]) -> list[str]:
@@ -59,8 +95,8 @@ async def plan_path_changes(
     graph = await CodeGraph.read(session)
     schemas = {item.schema for items in graph.objects_by_name.values() for item in items}
     own_path = [s for s in _parse_path(search_path) if s in schemas or s.startswith("pg_")]
-    bodies = graph.list_bodies((root.node for root in roots), lambda body: not body.search_path)
-    paths, differences = {}, []
+    bodies = graph.list_bodies((root.node for root in roots), _inherits_path)
+    paths, differences = {}, await _find_name_lookups(session, graph, roots)
     for (_, oid), body in bodies.items():
         required_schemas = _list_required_schemas(body)
         ambiguous_name = graph.find_ambiguous_name(body)

@@ -36,7 +36,7 @@ _CODE_CHANGES = (
     _CodeChange(
         16,
         "role-management",
-        r"\b(?:alter|drop)\s+(?:role|user)\b(?!\s+mapping)",
+        r"(?:^|[;'$]|\b(?:begin|then|else|loop))\s*(?:alter|drop)\s+(?:role|user)\b(?!\s+mapping)",
         "changes roles, which now needs ADMIN OPTION, and whose INHERIT affects only later grants",
         "grant that option to the role that runs it",
     ),
