@@ -89,9 +89,11 @@ class Admission:
     connection_limit: int | None = None
     """The lower of the role's and the database's `CONNECTION LIMIT`."""
     settings_digest: str = ""
-    """A hash of the role's and the database's settings, which a backend reads only at its start."""
+    """A hash of the settings and role memberships that a backend applies only at its start."""
+    needs_new_backend: bool = False
+    """Whether the server itself must check the login, even with transaction pooling."""
     is_fresh: bool = True
-    """False for cached facts. The login then needs a new backend, so the server checks it."""
+    """False for cached facts, which are no evidence that a password is wrong."""
 
 
 class ControlPlane(Protocol):

@@ -134,8 +134,8 @@ class LoginFacts(Struct, frozen=True):
     role_oid: int = 0
     verifier: str | None = None
     connection_limit: int | None = None  # the lower of the role's and the database's
-    settings_digest: str = ""  # of the settings with which a backend of this login starts
-    needs_new_backend: bool = False  # The server itself must check the gateway's address.
+    settings_digest: str = ""  # of the settings and memberships that a backend reads at its start
+    needs_new_backend: bool = False  # for a login trigger, or a doubt about the gateway's address
 
 
 class GetLoginFacts(ServerRequest[LoginFacts], frozen=True):

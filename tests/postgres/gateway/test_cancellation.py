@@ -291,6 +291,28 @@ def test_cancelled_commit_succeeds_only_once_the_standby_has_it(cluster, executo
         assert write.result().rowcount == 1
 
 
+@pytest.mark.parametrize("is_quorum_restored", [True, False])
+def test_commit_that_pg_cancel_backend_ends_succeeds_only_with_a_quorum(
+    cluster, executor, is_quorum_restored
+):
+    with (
+        open_client(cluster) as (client, wait_for_event),
+        connect_to_server(cluster, "db-0") as administrator,
+    ):
+        with pause_wal_senders(cluster):
+            write = executor.submit(client.execute, "INSERT INTO note VALUES (1)")
+            wait_for_event("SyncRep")
+            query = WAIT_QUERY.replace("count(*)", "pg_cancel_backend(pid)")
+            assert fetch_value(administrator, query, client.info.dbname, "SyncRep")
+            wait_for_event("SyncRep", expected_count=0)
+            time.sleep(0.5)
+            assert not write.done()
+            if not is_quorum_restored:
+                assert isinstance(write.exception(), psycopg.OperationalError)
+        if is_quorum_restored:
+            assert write.result().rowcount == 1
+
+
 def test_cancel_request_shows_other_clients_no_commit_without_a_quorum(cluster, executor):
     """A retry with ON CONFLICT DO NOTHING would succeed on a row that a promotion can lose."""
     with (

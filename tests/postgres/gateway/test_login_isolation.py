@@ -67,6 +67,34 @@ def test_stored_password_admits_no_superuser_and_no_role_without_login(cluster):
         wait_for_refusal(url, "authentication failed", password=password)
 
 
+def test_new_client_does_not_get_the_backend_of_a_revoked_role(cluster):
+    tenant = AdoptedTenant(cluster)
+    tenant.execute(
+        SOURCE, "CREATE ROLE {0}_payroll ROLE {0}", "ALTER ROLE {0} SET role = {0}_payroll"
+    )
+    with tenant.connect() as earlier:
+        assert fetch_value(earlier, "SELECT current_user") == f"{tenant.name}_payroll"
+        tenant.execute(SOURCE, "REVOKE {0}_payroll FROM {0}")
+        with tenant.connect() as later:
+            assert fetch_value(later, "SELECT current_user") == tenant.owner
+
+
+@pytest.mark.extended
+def test_login_trigger_decides_although_a_backend_is_pooled(create_cluster):
+    defaults = {"postgres_version": 17}
+    cluster = create_postgres_cluster(create_cluster, 1, defaults, app_server_count=0)
+    tenant = AdoptedTenant(cluster)
+    with tenant.connect(), connect_to_server(cluster, SOURCE, tenant.name) as direct:
+        direct.execute(
+            "CREATE FUNCTION refuse() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN "
+            "IF session_user <> 'postgres' THEN RAISE 'is blocked'; END IF; END $$;"
+            "CREATE EVENT TRIGGER refuse ON login EXECUTE FUNCTION refuse()"
+        )
+        url = cluster.get_tenants()[tenant.name]["connection_url"]
+        with pytest.raises(psycopg.OperationalError, match="is blocked"):
+            psycopg.connect(url, password="first")
+
+
 def test_login_check_calls_no_operator_of_the_tenant(cluster):
     """The check's transaction commits, so each call would leave a row."""
     tenant = AdoptedTenant(cluster)

@@ -66,7 +66,7 @@ class AdmissionClient:
             raise UnavailableError(str(error)) from None
         except TRANSIENT_ERRORS:
             if cached := self._admissions.get(key):
-                return replace(cached, is_fresh=False)
+                return replace(cached, needs_new_backend=True, is_fresh=False)
             raise
         if route.epoch == copy.epoch:
             route.set_pool_mode(facts.pool_mode)
@@ -81,7 +81,7 @@ class AdmissionClient:
             stored_password,
             facts.connection_limit,
             facts.settings_digest,
-            is_fresh=not facts.needs_new_backend,
+            facts.needs_new_backend,
         )
         self._admissions.pop(key, None)
         if admission.rejection is None:

@@ -151,19 +151,23 @@ async def _check_out_backend(
     """Return None if the attempt should be repeated for the same target."""
     login, context = session.login, session.context
     pool = session.tenant.get_pool(login, target)
-    if not session.is_greeted:
-        _check_connection_limit(session, pool)
-    may_reuse = session.is_greeted or login.admission.is_fresh
+    key, parameters = login.build_pool_key(), login.startup.parameters
+    may_reuse = session.is_greeted or not login.admission.needs_new_backend
+    if not session.is_greeted and target.pool_mode is PoolMode.SESSION:
+        # No reset makes a backend new: it keeps libraries' state, and runs no login trigger.
+        key, may_reuse = object(), False
+        if (application_name := login.startup.application_name) is not None:
+            parameters = parameters | {b"application_name": application_name}
+    elif not session.is_greeted and login.admission.connection_limit == 0:
+        may_reuse = False  # The server refuses it.
     session.wait_reason = f"all backends for it on server {target.server} are in use"
-    backend, is_new, evicted = await pool.request_backend(login.build_pool_key(), may_reuse)
+    backend, is_new, evicted = await pool.request_backend(key, may_reuse)
     try:
         if evicted:
             await asyncio.shield(evicted.exit)
         if is_new:
-            secret, parameters = login.secret, login.startup.parameters
-            await connect_backend(
-                backend, context.tls, secret, login.admission.role_oid, parameters
-            )
+            role_oid = login.admission.role_oid
+            await connect_backend(backend, context.tls, login.secret, role_oid, parameters)
             context.totals.opened_backend_count += 1
         await _restore_parameters(session, backend)
         if backend.is_retired:
@@ -182,7 +186,7 @@ async def _check_out_backend(
 async def _restore_parameters(session: "Session", backend: Backend) -> None:
     if backend.owner is session:
         return
-    statements = session.parameters.build_statements()
+    statements = session.parameters.build_statements(backend.parameters if backend.is_clean else {})
     if not backend.is_clean:
         await reset_backend(session.context, backend, statements)
     elif statements:
@@ -190,15 +194,10 @@ async def _restore_parameters(session: "Session", backend: Backend) -> None:
             await backend.run_queries(statements)
 
 
-def _check_connection_limit(session: "Session", pool: Pool) -> None:
-    """Apply a `CONNECTION LIMIT` that has been lowered since the pooled backends logged in."""
-    limit = session.login.admission.connection_limit
-    is_session_mode = pool.target.pool_mode is PoolMode.SESSION
-    if limit is not None:
-        used_count = sum(backend.session is not None for backend in pool.backends)
-        if limit == 0 or (is_session_mode and used_count >= limit):
-            message = f'too many connections for role "{session.login.secret.role}"'
-            raise FatalError(SqlState.TOO_MANY_CONNECTIONS, message)
+def _is_exiting(backend: Backend) -> bool:
+    """Return whether a backend that has logged in is about to free its connection."""
+    is_retired = backend.is_retired and not backend.exit.done()
+    return is_retired and bool(backend.parameters) and backend.is_idle()
 
 
 async def _free_connection(session: "Session", pool: Pool, error: BackendError) -> None:
@@ -214,8 +213,7 @@ async def _free_connection(session: "Session", pool: Pool, error: BackendError) 
     session.wait_reason = str(error)
     if has_own_limit and not session.is_greeted:
         is_shared = pool.target.pool_mode is PoolMode.TRANSACTION
-        if not any(
-            not backend.is_retired and (is_shared or backend.session is None)
-            for backend in pool.backends
-        ):
+        if exits := [backend.exit for backend in pool.backends if _is_exiting(backend)]:
+            await asyncio.wait(exits, return_when=asyncio.FIRST_COMPLETED)
+        elif not (is_shared and any(not backend.is_retired for backend in pool.backends)):
             raise FatalError(error.sqlstate, str(error)) from error

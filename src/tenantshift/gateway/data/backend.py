@@ -17,7 +17,9 @@ from tenantshift.gateway.data.messages import (
     DATA_ROW,
     ERROR_RESPONSE,
     HEADER_BYTES,
+    MAX_SMALL_MESSAGE_BYTES,
     NO_DATA,
+    NOTICE_RESPONSE,
     PARAMETER_DESCRIPTION,
     PARAMETER_STATUS,
     PARSE_COMPLETE,
@@ -33,6 +35,7 @@ from tenantshift.gateway.data.messages import (
     unpack_header,
 )
 from tenantshift.gateway.interface import TenantTarget, get_boot_time
+from tenantshift.protocol.errors import TenantshiftError
 
 if TYPE_CHECKING:
     from tenantshift.gateway.data.session import Session
@@ -42,6 +45,9 @@ EXIT_TIMEOUT_SECONDS = 5.0
 """Maximum time for which a closed backend counts toward the limits while its process exits."""
 ABANDONED_STATEMENT_SECONDS = 60.0
 """Time for which a statement may continue after its client has left."""
+UNCONFIRMED_OUTCOME = FatalError(
+    SqlState.CONNECTION_FAILURE, "the outcome of the cancelled statement could not be confirmed"
+)
 BARRIER = build_message(CLOSE, b"Ptenantshift barrier\0") + build_message(SYNC)
 """Messages that change nothing, and whose replies show that all earlier ones have arrived."""
 
@@ -50,6 +56,7 @@ _INSPECTED_KINDS = frozenset(
 )
 _RESULT_DESCRIPTION_KINDS = frozenset((ROW_DESCRIPTION, NO_DATA))
 _COMPLETION_KINDS = frozenset((PARSE_COMPLETE, CLOSE_COMPLETE))
+_ABANDONED_WAIT_FIELD = b"\0RSyncRepWaitForLSN\0"  # The routine's name is never translated.
 _DEALLOCATION_TAGS = (b"DEALLOCATE ALL\0", b"DISCARD ALL\0")
 _PREPARATION_TAG = b"PREPARE TRANSACTION\0"
 _INSPECTED_TAG_LENGTHS = frozenset(len(tag) + 4 for tag in (*_DEALLOCATION_TAGS, _PREPARATION_TAG))
@@ -89,6 +96,7 @@ class Backend(Connection):
         self.has_failed = False  # since the last ReadyForQuery
         self.unreceived_bytes = 0  # of a reply that is being streamed
         self._lease_wait: asyncio.Task[None] | None = None
+        self._is_commit_confirmed = False
         self._discarded_bytes = 0
 
     @property
@@ -226,7 +234,8 @@ class Backend(Connection):
                 if kind == DATA_ROW or kind == COPY_DATA:  # noqa: SIM109 (it is faster)
                     offset = end
                     continue
-                if end > size and kind in _INSPECTED_KINDS:
+                is_short_notice = kind == NOTICE_RESPONSE and length <= MAX_SMALL_MESSAGE_BYTES
+                if end > size and (is_short_notice or kind in _INSPECTED_KINDS):
                     if length > MAX_INSPECTED_MESSAGE_BYTES:
                         raise ProtocolError(f"the server sent a message of {kind=} and {length=}")
                     self.required_bytes = length + 1
@@ -236,6 +245,9 @@ class Backend(Connection):
                         self._inspect_tag(session, data[offset + HEADER_BYTES : end])
                 elif kind == ROW_DESCRIPTION and session.statements is None:
                     pass
+                elif is_short_notice:
+                    if _ABANDONED_WAIT_FIELD in data[offset:end] and self._hold_commit(session):
+                        break
                 elif self._inspect_reply(session, kind, data, offset, end):
                     parts.append(data[start:offset])
                     start = end
@@ -295,6 +307,26 @@ class Backend(Connection):
         elif kind == ERROR_RESPONSE:
             self.is_copy_in, self.has_failed = False, True
         return False
+
+    def _hold_commit(self, session: "Session") -> bool:
+        """Return whether the warning of a cancelled wait for the standbys must be held.
+
+        Any signal, such as `pg_cancel_backend`, can end that wait, and a success then follows.
+        """
+        is_confirmed, self._is_commit_confirmed = self._is_commit_confirmed, False
+        if not is_confirmed:
+            self.is_cancelling = True
+            session.context.start_task(self._confirm_commit(session))
+        return not is_confirmed
+
+    async def _confirm_commit(self, session: "Session") -> None:
+        try:
+            await session.context.control.confirm_cancellation(self.target, self.pid, False)
+        except TenantshiftError:
+            session.end_with_error(UNCONFIRMED_OUTCOME)
+        else:
+            self.is_cancelling, self._is_commit_confirmed = False, True
+            self.flush_replies()
 
     def _inspect_tag(self, session: "Session", tag: bytes) -> None:
         if tag == _PREPARATION_TAG:

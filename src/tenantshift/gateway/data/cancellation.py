@@ -11,11 +11,15 @@ import contextlib
 
 import structlog
 
-from tenantshift.gateway.data.backend import ABANDONED_STATEMENT_SECONDS, Backend
+from tenantshift.gateway.data.backend import (
+    ABANDONED_STATEMENT_SECONDS,
+    UNCONFIRMED_OUTCOME,
+    Backend,
+)
 from tenantshift.gateway.data.backend_login import connect_socket
 from tenantshift.gateway.data.connection import Connection
 from tenantshift.gateway.data.context import Context
-from tenantshift.gateway.data.errors import FatalError, SqlState
+from tenantshift.gateway.data.errors import FatalError
 from tenantshift.gateway.data.messages import CANCEL_REQUEST_CODE, build_packet
 from tenantshift.gateway.data.session import Session
 from tenantshift.protocol.cancellation import CANCELLATION_TIMEOUT_SECONDS
@@ -49,8 +53,7 @@ async def _forward_request(session: Session, backend: Backend) -> None:
         await context.control.confirm_cancellation(backend.target, backend.pid, True)
     except _EXPECTED_ERRORS as error:
         logger.warning("cancel_not_confirmed", pid=backend.pid, error=repr(error))
-        message = "the outcome of the cancelled statement could not be confirmed"
-        session.end_with_error(FatalError(SqlState.CONNECTION_FAILURE, message))
+        session.end_with_error(UNCONFIRMED_OUTCOME)
         if not is_signalled:  # The statement still runs.
             with contextlib.suppress(*_EXPECTED_ERRORS):
                 async with asyncio.timeout(ABANDONED_STATEMENT_SECONDS):

@@ -31,7 +31,7 @@ class Startup:
     client_address: str
     uses_tls: bool
     application_name: bytes | None
-    """Set by SQL, because it often differs between clients that can share a backend."""
+    """Set by SQL on a shared backend, because it often differs between its clients."""
     parameters: dict[bytes, bytes]
     """The other settings, for the startup packet of each backend."""
 

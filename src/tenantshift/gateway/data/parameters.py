@@ -38,9 +38,10 @@ class SessionParameters:
         """Set a parameter that the backend's startup packet lacks."""
         self._changes[name] = value
 
-    def build_statements(self) -> bytes:
-        """Return the SQL that gives a new or reset backend the client's values."""
-        return b"".join(b"SET %s TO %s;" % (n, _quote_value(v)) for n, v in self._changes.items())
+    def build_statements(self, actual: Mapping[bytes, bytes]) -> bytes:
+        """Return the SQL that gives the client's values to a backend that has `actual`."""
+        changes = (item for item in self._changes.items() if item not in actual.items())
+        return b"".join(b"SET %s TO %s;" % (name, _quote_value(value)) for name, value in changes)
 
     def report_differences(self, actual: Mapping[bytes, bytes]) -> bytes:
         """Return the messages that tell the client the values in `actual` that it does not know."""

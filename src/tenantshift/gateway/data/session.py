@@ -136,7 +136,7 @@ class Session(Connection):
         self._detach_backend(backend)
         if backend.is_pooled:
             self._pool.take_backend(backend)
-        if is_reusable and backend.is_reusable() and not backend.is_retired:
+        if is_reusable and backend.is_reusable() and not (self.is_pinned or backend.is_retired):
             backend.owner = None
             self.context.start_task(recycle_backend(self.context, self._pool, backend))
         elif not backend.is_retired:
@@ -306,6 +306,9 @@ class Session(Connection):
                     if prefix:
                         parts += data[start:offset], prefix
                         start = offset
+                    if statements.suffix:
+                        parts += data[start:end], statements.suffix
+                        start, statements.suffix = end, b""
                 if kind in _BATCH_END_KINDS:
                     backend.sent_batch_count += 1
                     backend.is_batch_open, backend.last_request_kind = False, kind

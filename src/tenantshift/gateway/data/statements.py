@@ -2,7 +2,7 @@
 
 A backend serves one client between two resets, so a statement keeps its name. It is prepared on a
 new backend just before the first message that names it. The schema may have changed meanwhile, so
-it gets the parameter types that the client was told, and its result types are compared.
+it gets its first parameter types, and its result columns are compared with the first ones.
 """
 
 import re
@@ -30,7 +30,7 @@ MAX_UNANSWERED_COUNT = 100_000
 
 _ENTRY_OVERHEAD_BYTES = 200
 _STATEMENT_TYPE = ord("S")
-_find_type_oids = re.compile(rb"[^\0]*\0.{6}(.{4}).{8}", re.DOTALL).findall
+_find_names_and_types = re.compile(rb"([^\0]*)\0.{6}(.{10}).{2}", re.DOTALL).findall
 _match_deallocation = re.compile(
     rb'\s*(?:/\*[^*]*\*/\s*)?DEALLOCATE\s+(?:PREPARE\s+)?(?:"([^"\0]+)"|(\w+))', re.IGNORECASE
 ).match
@@ -51,6 +51,7 @@ class _Description(NamedTuple):
     batch_index: int
     name: bytes
     is_injected: bool
+    is_replay: bool = False
 
 
 def _read_name(data: bytes, start: int, end: int) -> bytes:
@@ -68,10 +69,12 @@ class StatementRegistry:
         self.descriptions: deque[_Description] = deque()
         self.described: _Description | None = None
         """The Describe whose RowDescription or NoData is the next reply."""
+        self.suffix = b""
+        """The messages to send after the inspected one. The sender clears this."""
         self.is_complete = True
         """False once a named statement has not been recorded."""
         self._definitions: dict[bytes, bytes] = {}  # Parse messages, by name
-        self._result_hashes: dict[bytes, int] = {}  # of the column types that the client was told
+        self._result_hashes: dict[bytes, int] = {}  # of each statement's first result columns
         self._missing_names: set[bytes] = set()  # that the current backend lacks
         self._changes: dict[bytes, int] = {}
         """By missing name: the batch of an unanswered replay or Close, which an error can skip."""
@@ -137,8 +140,8 @@ class StatementRegistry:
         """Apply a ParameterDescription. Return whether the client must not see it."""
         if not self.descriptions:
             return False
-        self.described = _, name, is_injected = self.descriptions.popleft()
-        if (definition := self._definitions.get(name)) and not is_injected:
+        self.described = _, name, is_injected, is_replay = self.descriptions.popleft()
+        if (definition := self._definitions.get(name)) and not is_replay:
             query_end = definition.index(0, definition.index(0, HEADER_BYTES) + 1) + 1
             self._definitions[name] = build_message(
                 PARSE, definition[HEADER_BYTES:query_end] + body
@@ -149,10 +152,10 @@ class StatementRegistry:
     def check_result_types(self, fields: bytes) -> bool:
         """Apply the reply that ends `described`. Return whether the client must not see it."""
         assert self.described
-        (_, name, is_injected), self.described = self.described, None
+        (_, name, is_injected, is_replay), self.described = self.described, None
         if name in self._definitions:
-            result_hash = hash(b"".join(_find_type_oids(fields)))
-            if is_injected and self._result_hashes.get(name, result_hash) != result_hash:
+            result_hash = hash(tuple(_find_names_and_types(fields)))
+            if is_replay and self._result_hashes.get(name, result_hash) != result_hash:
                 message = "the result type of a prepared statement has changed; reconnect"
                 raise FatalError(SqlState.CONNECTION_FAILURE, message)
             self._result_hashes[name] = result_hash
@@ -205,6 +208,8 @@ class StatementRegistry:
         else:
             definition, self.is_complete = b"", self.is_complete and not name
         self._add_request(_Request(batch_index, name, definition, False))
+        if name and definition:  # pgjdbc describes only a portal, and relies on that later.
+            self.suffix = self._inject_describe(name, batch_index, is_replay=False)
 
     def _replay_statement(self, name: bytes, batch_index: int) -> bytes | None:
         if name not in self._missing_names:
@@ -215,8 +220,11 @@ class StatementRegistry:
         self._add_request(_Request(batch_index, name, b"", True))
         if name not in self._result_hashes:
             return self._definitions[name]
-        self.descriptions.append(_Description(batch_index, name, True))
-        return self._definitions[name] + build_message(DESCRIBE, b"S%s\0" % name)
+        return self._definitions[name] + self._inject_describe(name, batch_index, is_replay=True)
+
+    def _inject_describe(self, name: bytes, batch_index: int, is_replay: bool) -> bytes:
+        self.descriptions.append(_Description(batch_index, name, True, is_replay))
+        return build_message(DESCRIBE, b"S%s\0" % name)
 
     def _inspect_text(self, data: bytes, start: int, end: int, batch_index: int) -> bytes:
         """Give a `DEALLOCATE` something to remove. The Parse of an empty query cannot fail."""

@@ -59,8 +59,9 @@ class Tenant:
 
     def get_pool(self, login: Login, target: TenantTarget) -> Pool:
         settings, is_session_mode = self._context.settings, target.pool_mode is PoolMode.SESSION
-        limit = settings.session_pool_size if is_session_mode else settings.pool_size
-        limit = min(limit, login.admission.connection_limit or limit)
+        limit = min(settings.pool_size, login.admission.connection_limit or settings.pool_size)
+        if is_session_mode:  # The server refuses a session beyond its limit.
+            limit = settings.session_pool_size
         budget = self._context.get_budget(target)
         pool = self.pools.setdefault(login.secret.role, Pool(budget, self.target or target, limit))
         pool.max_backend_count = limit

@@ -23,15 +23,20 @@ _LOGIN_QUERY = f"""
 SELECT r.oid, left(rolpassword, {MAX_VERIFIER_LENGTH}),
     rolcanlogin AND NOT rolsuper AND coalesce(rolvaliduntil >= now(), true),
     has_database_privilege(r.oid, d.oid, 'CONNECT'),
-    ARRAY(WITH RECURSIVE groups(oid) AS (
-        SELECT r.oid UNION SELECT roleid FROM groups JOIN pg_auth_members ON member = groups.oid)
-        SELECT pg_get_userbyid(oid)::text FROM groups WHERE oid IS NOT NULL),
+    ARRAY(SELECT pg_get_userbyid(oid)::text FROM unnest(group_oids) oid WHERE oid IS NOT NULL),
     current_setting('ssl')::bool, pg_conf_load_time(), {STORED_MODE_EXPRESSION},
     least(nullif(rolconnlimit, -1), nullif(datconnlimit, -1)),
     encode(sha256(textsend(ARRAY(
         SELECT (setdatabase <> 0, setrole <> 0, setconfig)::text FROM pg_db_role_setting
-        WHERE setdatabase IN (0, d.oid) AND setrole IN (0, r.oid) ORDER BY 1)::text)), 'hex')
-FROM pg_database d LEFT JOIN pg_authid r ON rolname = %s::name WHERE datname = %s
+        WHERE setdatabase IN (0, d.oid) AND setrole IN (0, r.oid)
+        UNION ALL SELECT m::text FROM pg_auth_members m WHERE member = ANY (group_oids)
+        ORDER BY 1)::text)), 'hex'),
+    to_jsonb(d) @> '{{"dathasloginevt": true}}'
+FROM pg_database d LEFT JOIN pg_authid r ON rolname = %s::name,
+    LATERAL (WITH RECURSIVE groups(oid) AS (
+        SELECT r.oid UNION SELECT roleid FROM groups JOIN pg_auth_members ON member = groups.oid)
+        SELECT array_agg(oid) FROM groups) memberships(group_oids)
+WHERE datname = %s
 """
 
 
@@ -87,7 +92,7 @@ class GatewayRequests:
         if not rows:
             raise UnavailableError(f"the database of copy {copy} is missing")
         oid, verifier, can_log_in, can_connect, groups, has_tls, load_time, mode, *limits = rows[0]
-        limit, digest = limits
+        limit, digest, has_login_trigger = limits
         pool_mode = self._pool_modes.parse_mode(mode)
         login = HbaLogin(database, role, groups, has_tls and request.may_use_tls)
         await self.rules.refresh_rules(load_time)
@@ -101,7 +106,7 @@ class GatewayRequests:
             return LoginFacts(primary, pool_mode, LoginRefusal.ADDRESS)
         if not can_log_in or role == LEASE_ROLE:
             return LoginFacts(primary, pool_mode, LoginRefusal.ROLE)
-        is_doubtful = own_rule is None or own_rule.method == "reject"
+        is_doubtful = has_login_trigger or own_rule is None or own_rule.method == "reject"
         refusal = None if can_connect else LoginRefusal.CONNECT
         return LoginFacts(primary, pool_mode, refusal, oid, verifier, limit, digest, is_doubtful)
 

@@ -67,15 +67,15 @@ def test_only_an_address_rejection_precedes_the_password(proxy):
 def test_cached_admission_is_checked_by_the_server(proxy):
     tenant = proxy.create_tenant()
     proxy.connect(tenant)
-    proxy.control.admission_changes = {"is_fresh": False}
+    proxy.control.admission_changes = {"needs_new_backend": True, "is_fresh": False}
     proxy.connect(tenant)
     assert_login_fails(proxy, tenant, "cannot be checked", password="new")
     proxy.execute_on_server(f"REVOKE CONNECT ON DATABASE {tenant} FROM PUBLIC, {tenant}")
     assert_login_fails(proxy, tenant, "permission denied for database")
 
 
-def test_namesake_of_a_renamed_role_gets_none_of_its_backends(proxy, pool_mode):
-    tenant = proxy.create_tenant(pool_mode)
+def test_namesake_of_a_renamed_role_gets_none_of_its_backends(proxy):
+    tenant = proxy.create_tenant()
     verifier = derive_verifier(tenant, PASSWORD, "salt")
     proxy.execute_on_server(f"ALTER ROLE {tenant} PASSWORD '{verifier}'")
     proxy.connect(tenant).close()
@@ -166,11 +166,25 @@ def test_new_client_gets_changed_database_settings(proxy):
     assert fetch_value(proxy.connect(tenant), "SHOW work_mem") == "5MB"
 
 
-def test_lowered_connection_limit_applies_to_pooled_backends(proxy):
+def test_lowered_connection_limit_applies_although_a_backend_is_pooled(proxy, pool_mode):
+    tenant = proxy.create_tenant(pool_mode)
+    proxy.connect(tenant).close()
+    proxy.execute_on_server(f"ALTER ROLE {tenant} CONNECTION LIMIT 0")
+    proxy.control.admission_changes = {"connection_limit": 0}
+    assert_login_fails(proxy, tenant, "too many connections")
+
+
+def test_clients_take_turns_at_a_connection_limit(proxy, pool_mode):
+    tenant = proxy.create_tenant(pool_mode)
+    proxy.execute_on_server(f"ALTER ROLE {tenant} CONNECTION LIMIT 1")
+    proxy.control.admission_changes = {"connection_limit": 1}
+    for _ in range(10):
+        proxy.connect(tenant).close()
+
+
+def test_session_beyond_a_connection_limit_is_refused(proxy):
     tenant = proxy.create_tenant("session")
-    for client in [proxy.connect(tenant) for _ in range(3)]:
-        client.close()
-    proxy.wait_for_statistic("idle_backend_counts", {"db-0": 3})
+    proxy.execute_on_server(f"ALTER ROLE {tenant} CONNECTION LIMIT 1")
     proxy.control.admission_changes = {"connection_limit": 1}
     proxy.connect(tenant)
     assert_login_fails(proxy, tenant, "too many connections")

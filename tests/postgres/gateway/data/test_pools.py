@@ -31,20 +31,29 @@ def proxy(start_proxy):
     return start_proxy(pool_size=1)
 
 
-def test_next_client_of_a_backend_sees_no_state(proxy, pool_mode):
-    tenant = proxy.create_tenant(pool_mode)
+def test_next_client_of_a_backend_sees_no_state(proxy):
+    tenant = proxy.create_tenant()
     first = proxy.connect(tenant)
     seeded_value = fetch_value(first, "SELECT random() FROM setseed(0)")
     first.execute(CREATE_STATE)
     assert fetch_value(first, COUNT_STATE) == 7
     pid = fetch_value(first, PID_QUERY)
-    if pool_mode == "session":
-        first.close()
 
     second = proxy.connect(tenant)
 
     assert (fetch_value(second, PID_QUERY), fetch_value(second, COUNT_STATE)) == (pid, 0)
     assert fetch_value(second, "SELECT random()") != seeded_value
+
+
+def test_session_gets_a_new_backend(proxy):
+    """A reset would leave the custom setting defined, and `temp_buffers` fixed."""
+    tenant = proxy.create_tenant("session")
+    with proxy.connect(tenant) as first:
+        first.execute("SET app.user_id = 7; CREATE TEMPORARY TABLE draft AS SELECT 1")
+    second = proxy.connect(tenant, application_name="web")
+    second.execute("SET temp_buffers = '64MB'; RESET ALL")
+    assert fetch_value(second, "SELECT current_setting('app.user_id', true)") is None
+    assert fetch_value(second, "SHOW application_name") == "web"
 
 
 def test_disconnection_releases_advisory_locks(proxy, pool_mode):
@@ -235,5 +244,17 @@ def test_replayed_statement_keeps_the_types_that_its_client_was_told(proxy):
     client.send_messages(execution, SYNC)
     assert client.read_until() == "2CZ"
     assert fetch_value(other, "TABLE note") == 7
+    client.send_messages(build_execution("read"), SYNC)
+    assert client.read_until() == "E(08006)"
+
+
+@pytest.mark.parametrize("change", ["ALTER id TYPE real", "RENAME id TO other"])
+def test_changed_result_ends_a_client_that_never_described_its_statement(proxy, change):
+    """pgjdbc describes only the first portal."""
+    tenant = proxy.create_tenant()
+    client, other = proxy.connect_wire_client(tenant), proxy.connect(tenant)
+    client.send_messages(build_parse("TABLE note", "read"), build_execution("read"), SYNC)
+    assert client.read_until() == "12CZ"
+    other.execute(f"ALTER TABLE note {change}")
     client.send_messages(build_execution("read"), SYNC)
     assert client.read_until() == "E(08006)"
