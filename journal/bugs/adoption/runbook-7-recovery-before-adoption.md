@@ -21,3 +21,5 @@ pass, plus one for each unmanaged database that has a tenant's name.
 looks the same as a released one whose name another tenant has taken, which must stay open. The same holds until the tenant's server answers.
 
 **Test.** tests/postgres/adoption/test_lost_adoptions.py.
+
+**Outcome.** On a disk that is known to be old, the agent now closes each unmanaged database with a tenant's name before it admits clients, unless that tenant's origin is another database. A creation records its origin too, so an absent origin no longer counts as evidence. The database stays closed while the tenant's server is down, and for an earlier release's tenant until the operator decides.

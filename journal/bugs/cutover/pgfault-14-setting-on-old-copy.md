@@ -9,3 +9,5 @@
 - **Remainder.** PostgreSQL resolves the name and requests the lock in consecutive calls. A backend that is suspended between them, from before the rename commits until after the second check, holds no lock that an agent could see. A breakpoint there reproduces it. Its text in `pg_stat_activity` is no evidence either, because a function can run the statement.
 - **Cost.** One more round trip in the write pause. After a failure between the two transactions, a direct client gets `database does not exist` until an agent has taken over.
 - **Test.** `test_handoff_does_not_lose_a_setting_of_the_database` in `tests/postgres/cutover/test_blocked_cutovers.py`, and `tests/postgres/cutover/test_handoff_rename.py`, whose expected failure for the remainder needs gdb.
+
+**Outcome.** Fixed. Between the two transactions, the handoff waits until each earlier statement has ended, shows a wait that cannot occur between the two calls, or has used another millisecond of CPU time according to `/proc/PID/schedstat`. Otherwise the move rolls back after 3 s. Waiting only for the statements' end would let one tenant's long report stop every move of its server, and so it does on a host without that file.

@@ -30,3 +30,5 @@ tell them apart, but cutovers would then stop without the control plane, which t
 a crash between that record and the handoff.
 
 **Test.** `tests/postgres/cutover/test_unknown_handoffs.py`.
+
+**Outcome.** An agent that has kept running now also waits for the catalog, unless an instance has kept running too. The table `tenantshift.running_instances` has the start times of the checked primary and its streaming standbys. So a failover or a backend's crash still needs no control plane, while the restart of a single instance does. Waiting after every change of the start time was simpler, but would have made each failover depend on the catalog.

@@ -13,3 +13,5 @@ the incarnation counts too, which covers most backups of earlier releases. Revis
 **Cost.** One optional field in the server's record and assignment.
 
 **Test.** tests/postgres/recovery/test_disks_before_rebuild.py, with an expected failure for such a backup.
+
+**Outcome.** Fixed. A disk without an identity counts as the server's own once this fleet has served that connection string. The identity only had to protect another fleet from a mistaken `server add`.

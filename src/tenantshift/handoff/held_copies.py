@@ -45,6 +45,7 @@ class HeldCopies:
         self._report_problems()
 
     def observe_verdict(self, verdict: LedgerVerdict) -> None:
+        self._superseded_copies = {move.source_copy for move in verdict.superseded}
         if self._may_lack_moves != verdict.may_lack_moves:
             self._may_lack_moves = verdict.may_lack_moves
             self._report_problems()
@@ -78,6 +79,7 @@ class HeldCopies:
         """An incomplete catalog releases no copy, so it is asked only about the exported ones."""
         if self._may_lack_moves:
             verdict = await request([c for c in self.list_copies() if c.tenant in state.exports])
+            self.observe_verdict(verdict)
             if verdict.may_lack_moves:
                 return verdict
         verdict = await request(self.list_copies())
@@ -93,12 +95,10 @@ class HeldCopies:
         self, primary: Primary, server: str, request_verdict: RequestVerdict
     ) -> None:
         """Return once no copy is held. The move's workflow fences one that was handed off."""
-        self._superseded_copies = set()
         request = partial(
             request_repeated_verdict, primary.driver, server, primary.incarnation, request_verdict
         )
         while self._copies:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             verdict = await self.fetch_verdict(primary.state, request)
-            self._superseded_copies = {move.source_copy for move in verdict.superseded}
             self.set_copies(list_held_copies(primary.state, verdict, self.list_copies()))

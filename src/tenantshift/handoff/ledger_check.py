@@ -58,6 +58,19 @@ async def request_repeated_verdict(
     return await request_verdict(replace(request, is_repeated=True))
 
 
+async def request_suspects(
+    driver: Driver,
+    server: str,
+    incarnation: int,
+    request_verdict: RequestVerdict,
+    identities: dict[str, str],
+) -> list[str]:
+    """Return the names in `identities` of the unmanaged databases that may be a tenant's."""
+    request = replace(_build_request(driver, server, incarnation, None), is_repeated=True)
+    request = replace(request, active_copies=[], exports=[], unmanaged_databases=identities)
+    return (await request_verdict(request)).suspect_databases
+
+
 def list_unconfirmed_copies(verdict: LedgerVerdict) -> list[CopyId]:
     """Return the active copies that are or may be superseded."""
     return [*verdict.undecided, *(move.source_copy for move in verdict.superseded)]

@@ -104,12 +104,12 @@ class ServerService:
         self._request_verdict = request_verdict
         self._ledger_check: asyncio.Task[None] | None = None
         self._get_resources = get_resources
-        self._server = server
+        self.server_name = server
         self._environment = environment
         self._run_hook = run_hook
         self._handlers: _Handlers | None = None
         self.problems = ProblemBoard()
-        self._held_copies = HeldCopies(self.problems)
+        self.held_copies = HeldCopies(self.problems)
 
     def register_handlers(self, dispatcher: Dispatcher) -> None:
         for request_type in _ROUTES:
@@ -123,31 +123,31 @@ class ServerService:
             check = self._start_after_check(primary, self._request_verdict)
             self._ledger_check = asyncio.create_task(check)
         else:
-            if self._request_verdict:  # Otherwise the driver reports its own held copies.
-                self._held_copies.set_copies([])
+            if self._request_verdict:  # A PostgreSQL driver has already set its held copies.
+                self.held_copies.set_copies([])
             self._start_handlers(primary)
 
     async def _start_after_check(self, primary: Primary, request_verdict: RequestVerdict) -> None:
         verdict = await self.problems.tasks.retry_action(
             "checking the ledger against the catalog",
             lambda: check_ledger(
-                primary.driver, self._server, primary.incarnation, request_verdict
+                primary.driver, self.server_name, primary.incarnation, request_verdict
             ),
             max_delay_seconds=RETRY_SECONDS,
         )
         primary.set_suspension(verdict.quarantine_reason, verdict.revision)
-        self._held_copies.observe_verdict(verdict)
+        self.held_copies.observe_verdict(verdict)
         copies = [*primary.state.copies]  # An old disk may also lack a copy's export.
-        self._held_copies.set_copies(list_held_copies(primary.state, verdict, copies))
+        self.held_copies.set_copies(list_held_copies(primary.state, verdict, copies))
         self._start_handlers(primary)
         await self.problems.tasks.retry_action(
             "asking the catalog about undecided handoffs",
-            lambda: self._held_copies.release_copies(primary, self._server, request_verdict),
+            lambda: self.held_copies.release_copies(primary, self.server_name, request_verdict),
             max_delay_seconds=RETRY_SECONDS,
         )
 
     def _start_handlers(self, primary: Primary) -> None:
-        self._handlers = _Handlers(primary, self._environment, self._run_hook, self._held_copies)
+        self._handlers = _Handlers(primary, self._environment, self._run_hook, self.held_copies)
         self._handlers.source.resume_exports()
         self._handlers.copies.resume_deletions()
 
@@ -162,27 +162,27 @@ class ServerService:
 
     def _get_handlers(self) -> _Handlers:
         if self._handlers is None:
-            raise NotPrimaryError(f"this member is not the primary of server {self._server}")
+            raise NotPrimaryError(f"this member is not the primary of server {self.server_name}")
         return self._handlers
 
     def check_accepts_rows(self, tenant: str) -> None:
         """Raise `UnavailableError` until the ledger is checked, and during a quarantine."""
         primary = self._get_handlers().primary
         if reason := primary.suspension_reason:
-            raise UnavailableError(f"server {self._server} is quarantined: {reason}")
-        copy = self._held_copies.find_copy(tenant)
+            raise UnavailableError(f"server {self.server_name} is quarantined: {reason}")
+        copy = self.held_copies.find_copy(tenant)
         if copy and primary.state.get_role(copy) is CopyRole.ACTIVE:  # Otherwise it redirects.
-            self._held_copies.check_tenant(tenant)
+            self.held_copies.check_tenant(tenant)
 
     def check_request(self, request: commands.ServerRequest[Any]) -> None:
         """Raise unless `request` is for this primary. Drivers call it for their own requests."""
         primary = self._get_handlers().primary
-        if request.server == self._server and request.incarnation > primary.incarnation:
+        if request.server == self.server_name and request.incarnation > primary.incarnation:
             raise NotPrimaryError(f"this member has not reached incarnation={request.incarnation}")
-        if (request.server, request.incarnation) != (self._server, primary.incarnation):
+        if (request.server, request.incarnation) != (self.server_name, primary.incarnation):
             raise StaleIncarnationError(
                 f"request for server={request.server} incarnation={request.incarnation} reached "
-                f"server={self._server} incarnation={primary.incarnation}"
+                f"server={self.server_name} incarnation={primary.incarnation}"
             )
         if request.ticket is not None:
             self._get_handlers().tickets.check_ticket(request.ticket)
@@ -195,7 +195,7 @@ class ServerService:
         handlers = self._get_handlers()
         reply = await _ROUTES[type(request)](handlers)(request)
         if handlers.primary.is_closed:  # The reply may reflect a ledger that is being replaced.
-            raise OutcomeUnknownError(f"the primary of server {self._server} stepped down")
+            raise OutcomeUnknownError(f"the primary of server {self.server_name} stepped down")
         return reply
 
     def is_target_lost(self, move: MoveParameters) -> bool:
@@ -218,7 +218,10 @@ class ServerService:
         if primary.state.limits is None or catalog.revision > primary.state.limits_revision:
             await self.handle_request(
                 commands.SetLimits(
-                    limits, catalog=catalog, server=self._server, incarnation=primary.incarnation
+                    limits,
+                    catalog=catalog,
+                    server=self.server_name,
+                    incarnation=primary.incarnation,
                 )
             )
 

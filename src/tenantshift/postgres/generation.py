@@ -17,6 +17,7 @@ from tenantshift.postgres.failover.election import AgentElection
 from tenantshift.postgres.failover.gate_monitor import GateMonitor
 from tenantshift.postgres.failover.instance_marker import mark_instance
 from tenantshift.postgres.failover.promotion_delay import PromotionDelayMonitor
+from tenantshift.postgres.failover.running_instances import RunningInstances
 from tenantshift.postgres.failover.stale_primary import (
     check_primary_is_current,
 )
@@ -31,6 +32,7 @@ from tenantshift.postgres.monitors.preflight import Preflight
 from tenantshift.postgres.monitors.resources import STANDBY_INTERVAL_SECONDS, ResourceMonitor
 from tenantshift.postgres.moves.driver import PostgresDriver
 from tenantshift.postgres.moves.import_names import restore_original_names
+from tenantshift.postgres.moves.retired_sessions import RetiredSessions
 from tenantshift.postgres.moves.start_check import StartCheck
 from tenantshift.postgres.routing.cancellation import CancellationConfirmer
 from tenantshift.postgres.routing.directory import Directory
@@ -115,8 +117,9 @@ class AgentPrimary:
         self._service = service
         self._context = context
         self._start_check = StartCheck(
-            driver, context.settings.server, incarnation, context.request_verdict
+            driver, context.settings.server, incarnation, context.request_verdict, service.problems
         )
+        self._running_instances = RunningInstances(driver.server, host)
         self._stored_assignment: ServerAssignment | None = None
 
     @classmethod
@@ -128,7 +131,8 @@ class AgentPrimary:
         async with server.borrow_session() as session:
             await check_primary_is_current(session, host)
         primary = cls(context, await _start_driver(context, server, host), host, incarnation)
-        await primary._start_check.check_ledger(context.election)
+        await primary._start_check.check_ledger(context.election, host)
+        await primary._running_instances.record_primary()
         await primary._pool_modes.store_earlier_default()
         async with server.borrow_session() as session:
             await admit_clients(session)
@@ -155,6 +159,7 @@ class AgentPrimary:
         server, resources = driver.server, self.resources
         passwords = PasswordMonitor(server, driver.get_passwords, problems)
         postmaster = PostmasterMonitor(server, problems)
+        retired = RetiredSessions(server, host, driver.ledger, driver.names)
         delays = self.promotion_delay
         gates = GateMonitor(server, host, driver.gate, driver.standbys, problems)
         restore_names = partial(restore_original_names, driver, problems)
@@ -166,6 +171,19 @@ class AgentPrimary:
                 "asking the catalog about undecided handoffs",
                 POLL_INTERVAL_SECONDS,
                 self._start_check.release_copies,
+            ),
+            PeriodicTask("ending sessions on retired copies", 0.25, retired.terminate_sessions),
+            PeriodicTask(
+                "recording the standbys' starts",
+                0.5,
+                self._running_instances.record_standbys,
+                runs_at_start=True,
+            ),
+            PeriodicTask(
+                "checking suspect databases",
+                1,
+                self._start_check.suspects.release_databases,
+                runs_at_start=True,
             ),
             PeriodicTask("counting standbys", 0.5, driver.standbys.refresh_count),
             PeriodicTask(

@@ -221,6 +221,7 @@ class LedgerVerdict(AssignmentReply, frozen=True, kw_only=True):
     revision: int  # of the server's record
     undecided: list[CopyId] = []  # Their targets do not answer, or would accept a token.
     may_lack_moves: bool = False  # The catalog is old or incomplete, so it excludes no handoff.
+    suspect_databases: list[str] = []  # those of `unmanaged_databases` that may be a tenant's
 
 
 class CheckLedger(Request[LedgerVerdict], frozen=True, kw_only=True):
@@ -236,6 +237,8 @@ class CheckLedger(Request[LedgerVerdict], frozen=True, kw_only=True):
     is_repeated: bool = False  # It only asks about undecided copies, and starts no repair.
     epoch_floors: dict[str, int] = field(default_factory=dict)
     """By tenant of an active copy. No move up to that epoch can hand off any more."""
+    unmanaged_databases: dict[str, str] = field(default_factory=dict)
+    """`UnmanagedDatabase.identity` by name."""
 
 
 class ProposeInSync(Request[AssignmentReply], frozen=True, kw_only=True):

@@ -207,22 +207,6 @@ def test_name_that_is_taken_on_the_target_is_refused(cluster, tenant):
     assert list_copies(cluster, "db-1", tenant) == [tenant]
 
 
-@pytest.mark.usefixtures("single_agent")
-def test_name_that_is_taken_after_the_commit_point_is_restored_by_the_next_move(cluster, tenant):
-    with connect_to_tenant(cluster, tenant) as connection:
-        connection.execute("CREATE TABLE note AS SELECT 1 AS id")
-        failpoint = "server.after_handoff_committed"
-        with cluster.pause_operation_at(failpoint, "move", tenant, "--to=db-1") as move:
-            execute_on_server(cluster, "db-1", f'CREATE DATABASE "{tenant}"')
-        move.assert_ends_in("succeeded")
-        assert fetch_value(connection, "TABLE note") == 1
-        assert cluster.run_command("tenant", "release", tenant).returncode == 1
-
-        cluster.run_json("move", tenant, "--to=db-0")
-        assert fetch_value(connection, "SELECT current_database() FROM note") == tenant
-    wait_until(lambda: list_copies(cluster, "db-1", tenant) == [tenant], "only the copy is gone")
-
-
 @pytest.mark.parametrize("is_closed_late", [False, True], ids=["before", "during"])
 def test_closed_database_stays_closed(cluster, tenant, is_closed_late):
     statement = f'ALTER DATABASE "{tenant}" ALLOW_CONNECTIONS false'

@@ -9,6 +9,7 @@ import pytest
 from tenantshift.verification.polling import wait_until
 from tests.postgres.recovery.test_old_disks import wait_for_problems
 from tests.postgres.recovery.test_recovery import wait_for_state
+from tests.postgres.support.connections import wait_for_problem
 from tests.postgres.support.external_server import add_external_server, run_external_server
 
 
@@ -145,19 +146,7 @@ def test_database_stays_released_after_a_catalog_rollback(
     assert read_database_access(source).get("released")
 
 
-@pytest.mark.parametrize(
-    "has_origin",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=[
-                pytest.mark.extended,
-                pytest.mark.xfail(reason="runbook-7", strict=True, raises=TimeoutError),
-            ],
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_origin", [True, False])
 def test_rebuilt_catalog_fences_the_departed_tenant(instances, create_cluster, has_origin):
     source, target = instances
     take_backup(source)
@@ -173,6 +162,13 @@ def test_rebuilt_catalog_fences_the_departed_tenant(instances, create_cluster, h
     restore_backup(source)
 
     wait_until(lambda: not read_database_access(source).get("Departed"), "it is fenced")
+    if not has_origin:
+        text = 'database "Departed" is closed'
+        wait_for_problem(cluster, text)
+        with source.connect() as connection:
+            connection.execute('ALTER DATABASE "Departed" RENAME TO unrelated')
+        source.wait_until_open("unrelated")
+        wait_until(lambda: "is closed" not in cluster.run_command("status").stdout, "no problem")
 
 
 def test_rebuilt_catalog_waits_for_the_tenants_server_and_spares_a_released_database(
@@ -197,6 +193,7 @@ def test_rebuilt_catalog_waits_for_the_tenants_server_and_spares_a_released_data
 
     text = "may be an old copy of tenant"
     wait_until(lambda: text in cluster.run_command("status").stdout, text)
+    assert read_database_access(source) == {"Departed": False, "released": False, "resident": True}
     cluster.start()
     expected = {"departed.1.old": False, "released": True, "resident": True}
     wait_until(lambda: read_database_access(source) == expected, "only `Departed` is fenced")

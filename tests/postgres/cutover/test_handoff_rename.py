@@ -1,7 +1,9 @@
 """The source's database is renamed in one transaction, and handed off in the next."""
 
 import contextlib
+import os
 import shutil
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,6 +15,7 @@ from tests.postgres.support.connections import (
     create_postgres_cluster,
     fetch_value,
     get_standby_agent,
+    wait_for_problem,
 )
 
 
@@ -104,7 +107,6 @@ def break_at_function(pid, function):
 
 @pytest.mark.extended
 @pytest.mark.skipif(not shutil.which("gdb"), reason="needs gdb")
-@pytest.mark.xfail(reason="pgfault-14", raises=AssertionError)
 def test_setting_whose_backend_stalls_before_its_lock_is_not_lost(cluster):
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     statement = f"ALTER DATABASE \"{tenant}\" SET TimeZone = 'Asia/Tokyo'"
@@ -116,14 +118,55 @@ def test_setting_whose_backend_stalls_before_its_lock_is_not_lost(cluster):
             )
             change = executor.submit(operator.execute, statement)
             wait_for_breakpoint()
-            with cluster.pause_operation_at(
-                "server.after_handoff_committed", "move", tenant, "--to=db-1"
-            ) as move:
-                stall.close()
-                change.exception()  # The old copy still exists.
-    move.assert_ends_in("succeeded")
-    with connect_to_server(cluster, "db-1", tenant) as connection:
-        assert change.exception() or fetch_value(connection, "SHOW TimeZone") == "Asia/Tokyo"
+            result = cluster.run_command("move", tenant, "--to=db-1")
+        change.result()
+    assert result.returncode == 1
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        assert fetch_value(connection, "SHOW TimeZone") == "Asia/Tokyo"
+
+
+def test_only_a_statement_that_makes_no_progress_stops_a_handoff(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    query = "SELECT state = 'active' FROM pg_stat_activity WHERE pid = %s"
+    with (
+        connect_to_server(cluster, "db-0") as observer,
+        connect_to_server(cluster, "db-0") as report,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        pid = report.info.backend_pid
+        executor.submit(report.execute, "DO 'BEGIN LOOP END LOOP; END'")
+        try:
+            wait_until(lambda: fetch_value(observer, query, pid), "the statement runs")
+            os.kill(pid, signal.SIGSTOP)
+            result = cluster.run_command("move", tenant, "--to=db-1")
+            assert f"pid {pid} makes no progress" in " ".join(result.stderr.split())
+            assert_source_serves(cluster, tenant)
+
+            os.kill(pid, signal.SIGCONT)
+
+            cluster.run_json("move", tenant, "--to=db-1")
+            assert fetch_value(observer, query, pid)
+        finally:
+            os.kill(pid, signal.SIGCONT)
+            report.cancel_safe()
+
+
+def test_source_stays_frozen_while_another_database_has_the_name_it_gave_up(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    with connect_to_server(cluster, "db-0") as connection:
+        step = "postgres.after_handoff_rename"
+        with cluster.pause_operation_at(step, "move", tenant, "--to=db-1") as move:
+            for index in range(2):
+                cluster.get_process(f"db-0-{index}").kill()
+        connection.execute(f'CREATE DATABASE "{tenant}"')
+        cluster.start()
+
+        wait_for_problem(cluster, f'another database called "{tenant}"')
+        query = "SELECT datallowconn FROM pg_database WHERE datname = %s"
+        assert fetch_value(connection, query, f"{tenant}.1.old") is False
+        connection.execute(f'DROP DATABASE "{tenant}"')
+    move.assert_ends_in("failed")
+    assert_source_serves(cluster, tenant)
 
 
 def test_next_agent_reverts_a_rename_without_a_handoff(cluster):

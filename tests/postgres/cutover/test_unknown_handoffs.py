@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+from functools import partial
 
 import psycopg
 import pytest
@@ -11,8 +12,10 @@ from tenantshift.verification.admin_client import ControlPlaneUnavailableError
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import (
     assert_nothing_leaked,
+    connect_to_instance,
     connect_to_server,
     create_postgres_cluster,
+    fetch_value,
     get_primary_instance,
     get_standby_agent,
     is_primary_instance,
@@ -20,6 +23,8 @@ from tests.postgres.support.connections import (
     list_instances,
     wait_for_problem,
 )
+from tests.postgres.support.patroni import expire_leader_lock
+from tests.postgres.support.replicated_server import crash_instances, watch_log
 
 
 @pytest.fixture
@@ -206,6 +211,77 @@ def test_restarted_source_without_an_export_waits_for_the_target(cluster):
     cluster.wait_for_operation(move.id)
     wait_for_database(cluster, "db-0", moving)
     assert_nothing_leaked(cluster)
+
+
+def test_agent_that_missed_a_move_waits_for_the_catalog_after_a_restore(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
+    moved, resident = cluster.create_tenants("db-0", 2, file_count=0)
+    instance, uninformed = (
+        cluster.get_process("db-0-postgres-0"),
+        get_standby_agent(cluster, "db-0"),
+    )
+    uninformed.pause()
+    backup = instance.snapshot_disk()  # It has each position that the paused agent has seen.
+    cluster.run_json("move", moved, "--to=db-1")
+    orchestrators = cluster.get_processes("orchestrator")
+    kill_processes(*orchestrators, *{*list_agents(cluster, "db-0")} - {uninformed})
+    instance.restore_disk(backup)
+    instance.start()
+    wait_until(lambda: is_primary_instance(cluster, instance), "PostgreSQL runs")
+
+    uninformed.resume()
+
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: accepts_connections(cluster, "db-0", moved), "a second writer", 15)
+    start_processes(*orchestrators, *list_agents(cluster, "db-0"))
+    wait_until(lambda: cluster.get_servers()["db-0"]["state"] == "quarantined", "a quarantine")
+    cluster.run_json("server", "accept-rollback", "db-0", "--yes")
+    wait_for_database(cluster, "db-0", resident)
+    assert not accepts_connections(cluster, "db-0", moved)
+
+
+def test_failover_needs_no_control_plane_while_a_standby_has_kept_running(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 3}, app_server_count=0)
+    query = "SELECT count(*) FROM tenantshift.running_instances"
+    with connect_to_server(cluster, "db-0") as connection:
+        wait_until(lambda: fetch_value(connection, query) == 3, "all starts are recorded")
+        generation = fetch_value(connection, "SELECT generation FROM tenantshift.server")
+    kill_processes(*cluster.get_processes("orchestrator"))
+    logs = [watch_log(agent) for agent in list_agents(cluster, "db-0")]
+
+    crash_instances(primary := get_primary_instance(cluster, "db-0"))
+    expire_leader_lock(cluster, primary)
+
+    wait_until(lambda: any("agent_serving" in read_log() for read_log in logs), "a takeover")
+    with connect_to_server(cluster, "db-0") as connection:
+        assert fetch_value(connection, "SELECT generation FROM tenantshift.server") > generation
+
+
+def test_handoff_ends_the_sessions_on_the_sources_standby(create_cluster):
+    servers = [{"name": "db-0", "replica_count": 2}, {"name": "db-1"}]
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, servers=servers)
+    moving, resident = cluster.create_tenants("db-0", 2, file_count=0)
+    (standby,) = {*list_instances(cluster, "db-0")} - {get_primary_instance(cluster, "db-0")}
+
+    def try_login(tenant):
+        with contextlib.suppress(psycopg.OperationalError):
+            return cleanup.enter_context(
+                contextlib.closing(connect_to_instance(cluster, standby, tenant))
+            )
+
+    def has_ended(connection):
+        with contextlib.suppress(psycopg.OperationalError):
+            connection.execute("SELECT")
+        return connection.closed
+
+    with contextlib.ExitStack() as cleanup:
+        reader, other = (wait_until(partial(try_login, n), "a login") for n in (moving, resident))
+        step = "server.before_import_activated"  # No workflow can drop the retired copy yet.
+        with cluster.suspend_operation_at(step, "move", moving, "--to=db-1") as move:
+            wait_until(lambda: has_ended(reader), "the session on the retired copy ends")
+            assert f"{moving}.1.old" in list_databases(cluster, "db-0")
+        move.assert_ends_in("succeeded")
+        assert not has_ended(other)
 
 
 @pytest.fixture

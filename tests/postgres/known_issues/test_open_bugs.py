@@ -12,12 +12,9 @@ from tenantshift.postgres.instance.data_files import DataFiles
 from tests.postgres.instance import test_torn_wal
 from tests.postgres.operations.test_reinstallation import create_unlogged_row
 from tests.postgres.support.connections import (
-    connect_to_server,
     connect_to_tenant,
     create_postgres_cluster,
-    fetch_value,
     get_primary_instance,
-    get_standby_agent,
 )
 from tests.postgres.support.replicated_server import (
     COUNT_QUERY,
@@ -72,24 +69,6 @@ def test_rolling_restart_keeps_unlogged_tables(create_cluster):
     tenant = create_unlogged_row(cluster)
     cluster.run_json("restart", "db-0-postgres-0", "db-0-postgres-1")
     assert execute_when_available(cluster, tenant, COUNT_QUERY) == 1
-
-
-@pytest.mark.extended
-@pytest.mark.xfail(reason="import-name-taken", raises=AssertionError)
-def test_tenant_keeps_its_name_if_the_target_gets_a_namesake_during_the_handoff(create_cluster):
-    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
-    (tenant,) = cluster.create_tenants("db-0", file_count=0)
-    get_standby_agent(cluster, "db-0").kill()
-    step = "server.after_handoff_committed"
-    with (
-        cluster.pause_operation_at(step, "move", tenant, "--to=db-1") as move,
-        connect_to_server(cluster, "db-1") as connection,
-        contextlib.suppress(psycopg.errors.DuplicateDatabase),
-    ):
-        connection.execute(f'CREATE DATABASE "{tenant}"')
-    move.assert_ends_in("succeeded")
-    with connect_to_tenant(cluster, tenant) as client:
-        assert fetch_value(client, "SELECT current_database()") == tenant
 
 
 @pytest.mark.extended

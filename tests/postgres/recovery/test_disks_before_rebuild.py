@@ -15,10 +15,9 @@ from tests.postgres.support.connections import (
 REMOVE_FIRST_IDENTITY = (
     "UPDATE tenantshift.server SET assignment = assignment::jsonb - 'first_identity'"
 )
-UNRECOGNIZED = [pytest.mark.extended, pytest.mark.xfail(reason="admin-1", raises=AssertionError)]
 
 
-@pytest.mark.parametrize("is_earlier_release", [False, pytest.param(True, marks=UNRECOGNIZED)])
+@pytest.mark.parametrize("is_earlier_release", [False, True])
 def test_backup_is_closed_although_the_catalog_was_rebuilt_since(
     create_cluster, is_earlier_release
 ):

@@ -45,7 +45,7 @@ def test_retired_copy_stays_if_the_target_has_lost_its_database(cluster, is_recr
             assert_nothing_leaked(cluster)
 
 
-def test_tenant_gets_its_name_once_that_is_free(cluster):
+def test_activation_waits_until_the_tenants_name_is_free(cluster):
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     get_standby_agent(cluster, "db-0").kill()
     with connect_to_server(cluster, "db-1") as connection:
@@ -53,10 +53,32 @@ def test_tenant_gets_its_name_once_that_is_free(cluster):
             "server.before_handoff_committed", "move", tenant, "--to=db-1"
         ) as move:
             connection.execute(f'CREATE DATABASE "{tenant}"')
-        move.assert_ends_in("succeeded")
-        wait_for_problem(cluster, f'is served as database "{tenant}.2.new"')
+        wait_for_problem(cluster, f'another database is called "{tenant}"')
+        assert cluster.get_tenants()[tenant]["server"] == "db-0"
         connection.execute(f'DROP DATABASE "{tenant}"')
-    wait_until(lambda: tenant in list_databases(cluster, "db-1"), "the database is renamed")
+    move.assert_ends_in("succeeded")
+    with connect_to_tenant(cluster, tenant) as client:
+        assert fetch_value(client, "SELECT current_database()") == tenant
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_tenant_that_an_earlier_release_left_under_its_imports_name_is_renamed(cluster, is_moved):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    name = f"{tenant}.1.new"
+    for index in range(2):
+        cluster.get_process(f"db-0-{index}").kill()
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute("UPDATE pg_database SET datname = %s WHERE datname = %s", [name, tenant])
+        connection.execute("UPDATE tenantshift.databases SET name = %s", [name])
+        connection.execute(f'CREATE DATABASE "{tenant}"')
+        cluster.start()
+        wait_for_problem(cluster, f'is served as database "{name}"')
+        assert cluster.run_command("tenant", "release", tenant).returncode == 1
+        if is_moved:
+            cluster.run_json("move", tenant, "--to=db-1")
+        else:
+            connection.execute(f'DROP DATABASE "{tenant}"')
+    wait_until(lambda: name not in list_databases(cluster, "db-0"), "the database is renamed")
     with connect_to_tenant(cluster, tenant) as client:
         assert fetch_value(client, "SELECT current_database()") == tenant
 

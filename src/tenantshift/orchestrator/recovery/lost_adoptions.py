@@ -3,6 +3,7 @@
 The database continues as the live copy if the route still leads to it, and is fenced otherwise.
 """
 
+import asyncio
 from typing import NamedTuple
 
 from tenantshift.catalog.keys import PLACEMENTS
@@ -21,6 +22,9 @@ from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
 from tenantshift.protocol.postgres import DatabaseOrigin, GetConnectionDetails
 from tenantshift.protocol.types import CopyId, CopyRole, Footprint, InitialCopySpec
+
+ORIGIN_TIMEOUT_SECONDS = 0.5
+"""An agent waits for the reply, and asks again about a database that stays closed."""
 
 
 class LostAdoption(NamedTuple):
@@ -61,6 +65,30 @@ async def find_lost_adoptions(
 
     await gather_all(map(check_tenant, placements))
     return adoptions, errors
+
+
+async def list_suspect_databases(core: OrchestratorCore, identities: dict[str, str]) -> list[str]:
+    """Return the databases with a tenant's name, unless that tenant began as another database."""
+    if not identities:
+        return []
+    tenants = {name: tenant for name in identities if (tenant := derive_tenant_name(name))}
+    placements = await core.catalog.read_records(PLACEMENTS, sorted({*tenants.values()}))
+
+    async def is_suspect(name: str) -> bool:
+        placement = placements.get(tenants[name])
+        if placement is None or placement.server is None:
+            return False
+        if not DRIVERS[core.fleet.get_server(placement.server).driver].has_named_databases:
+            return False
+        try:
+            async with asyncio.timeout(ORIGIN_TIMEOUT_SECONDS):
+                origin = await _fetch_origin(core, tenants[name], placement)
+        except (TenantshiftError, TimeoutError):
+            return True
+        return origin is None or origin.identity == identities[name]
+
+    results = await gather_all(map(is_suspect, tenants))
+    return [name for name, result in zip(tenants, results, strict=True) if result]
 
 
 async def _fetch_origin(

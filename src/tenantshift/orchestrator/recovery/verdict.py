@@ -22,6 +22,7 @@ from tenantshift.orchestrator.consistency.live_copy import (
     revoke_import,
 )
 from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.recovery.lost_adoptions import list_suspect_databases
 from tenantshift.orchestrator.workflows.moves import advance_move, cancel_move
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import StaleIncarnationError, TenantshiftError
@@ -65,6 +66,7 @@ async def build_verdict(core: OrchestratorCore, request: CheckLedger) -> LedgerV
         aborted=aborted,
         undecided=undecided,
         may_lack_moves=may_lack_moves,
+        suspect_databases=await list_suspect_databases(core, request.unmanaged_databases),
         quarantine_reason=server.quarantine_reason if server.has_diverged else None,
         revision=server.version,
     )

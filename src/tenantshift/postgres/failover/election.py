@@ -16,6 +16,7 @@ from tenantshift.postgres.failover.instance_marker import plan_instance_claim
 from tenantshift.postgres.failover.lost_commits import mark_lost_commits
 from tenantshift.postgres.failover.peers import probe_agents
 from tenantshift.postgres.failover.promotion_notice import PromotionNotice
+from tenantshift.postgres.failover.running_instances import has_running_instance
 from tenantshift.postgres.failover.stale_primary import PrimaryCheck
 from tenantshift.postgres.failover.superseded_primary import list_rival_primaries
 from tenantshift.postgres.fencing.closed_databases import close_old_disk
@@ -60,6 +61,8 @@ class AgentElection:
         """The latest position of either agent in this incarnation, unless this one serves."""
         self.needs_ledger_check = False
         """Whether PostgreSQL was promoted or restored since the catalog last checked the ledger."""
+        self.has_lost_ledger = False
+        """Whether the disk has no ledger, although agents have served this server before."""
         self.promotion = PromotionNotice()
         self.is_leading = self.is_peer_serving = False
         self.is_peer_current = False
@@ -135,7 +138,9 @@ class AgentElection:
                     return None
                 self.is_leading = True
                 allowed_loss = timeline_start if check.may_lack_commits else EMPTY_LOG_POSITION
-                last_position = await self._request_approval(assignment, log_end, allowed_loss)
+                last_position = await self._request_approval(
+                    assignment, host, log_end, allowed_loss
+                )
             except (membership.QuarantinedError, takeover.EndedIncarnationError):
                 if stored:
                     await close_old_disk(session, host.timeline, stored.position)
@@ -147,6 +152,8 @@ class AgentElection:
                 self.needs_ledger_check = True
             if EMPTY_LOG_POSITION < log_end < last_position:
                 await mark_lost_commits(session)
+            was_served = assignment.incarnation > 1 or assignment.configuration.primary is not None
+            self.has_lost_ledger |= stored is None and was_served
             await session.execute(LEAVE_FORK_SEGMENT)
             await check.admit_standbys()
             generation = takeover.choose_generation(
@@ -170,12 +177,24 @@ class AgentElection:
         await asyncio.sleep(LOCAL_AGENT_WAIT_SECONDS)
         return True
 
+    async def has_current_evidence(self, session: SqlSession, host: PrimaryHost) -> bool:
+        """Return whether this agent and one instance have kept running since they were checked.
+
+        The agent alone does not suffice, because it can miss a whole move of its peer.
+        """
+        is_informed = self.known_position != EMPTY_LOG_POSITION
+        return is_informed and await has_running_instance(session, host)
+
     async def _request_approval(
-        self, assignment: ServerAssignment, log_end: LogPosition, timeline_start: LogPosition
+        self,
+        assignment: ServerAssignment,
+        host: PrimaryHost,
+        log_end: LogPosition,
+        timeline_start: LogPosition,
     ) -> LogPosition | None:
         """Return the last position known to be committed, or None if the other agent leads.
 
-        Without the control plane, only an agent that has seen the latest state may go on.
+        Without the control plane, only `has_current_evidence` lets an agent go on.
         """
         # The other agent may serve a promoted standby that this one cannot reach.
         may_peer_serve = self.is_peer_serving or not self._is_peer_reachable
@@ -183,7 +202,7 @@ class AgentElection:
         try:
             reply = await self.request_promotion(assignment, log_end, is_tentative, timeline_start)
         except TRANSIENT_ERRORS:
-            if self.known_position == EMPTY_LOG_POSITION:
+            if not await self.has_current_evidence(host.session, host):
                 raise
         else:
             if reply is None:

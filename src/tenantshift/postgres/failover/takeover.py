@@ -142,11 +142,16 @@ def is_stored_assignment_newer(stored: ServerAssignment, assigned: ServerAssignm
 def _is_ended_incarnation(
     catalog: CatalogVersion | None, stored: ServerAssignment, assigned: ServerAssignment
 ) -> bool:
-    """Without a stored `server_id`, the ledger's `catalog` shows that the server is no namesake."""
+    """Without a stored `server_id`, two facts can show that the server is no other fleet's.
+
+    One is the ledger's `catalog`. The other is that this fleet has already served the server's
+    connection string, so that this is no `server add` with a wrong one.
+    """
     if stored.server_id or catalog is None:
         return assigned.is_successor_of(stored)
     identities = (assigned.server_id, assigned.catalog and assigned.catalog.identity)
-    return catalog.identity in identities and stored.incarnation < assigned.incarnation
+    is_own_server = catalog.identity in identities or assigned.configuration.primary is not None
+    return is_own_server and stored.incarnation < assigned.incarnation
 
 
 def build_ownership_error(session: SqlSession, stored: StoredIdentity) -> RefusedError:

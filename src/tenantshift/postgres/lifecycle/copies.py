@@ -32,6 +32,7 @@ from tenantshift.postgres.state.names import (
     format_partial_name,
 )
 from tenantshift.postgres.state.ownership import build_ownership_statement
+from tenantshift.postgres.state.suspects import list_suspect_databases
 from tenantshift.protocol.commands import CopyEntry
 from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
 from tenantshift.protocol.postgres import OWNER_ROLE, ROW_TABLE, estimate_seeded_footprint
@@ -128,7 +129,8 @@ class DatabaseLifecycle:
                 return
             if name not in await self._names.list_unmanaged_databases():
                 raise NotFoundError(f'database "{name}" does not exist, or is already a tenant')
-            await Fence(self._server, name).check_open()
+            if name not in await list_suspect_databases(self._server):
+                await Fence(self._server, name).check_open()
             await self.roles.enable_database_roles(copy, name)
             await admit_routes(self._server, copy.tenant, name)
             self._usage.reserved_databases.discard(self._names.get_name(copy))
@@ -198,17 +200,17 @@ class DatabaseLifecycle:
     async def plan_activation(self, copy: CopyId, new_copy: CopyId | None = None) -> Rename:
         """End the sessions of `copy`, so that it can get its original name.
 
-        An activation must not fail, so it keeps its name if another database has just taken that.
+        Raise `SqlBusyError` while another database has that name: clients would see a wrong one.
         """
         name, original_name = self._names.get_name(copy), self._names.get_original_name(copy)
         if name != original_name:
             with contextlib.suppress(SqlBusyError):  # A paused backend exits once it resumes.
                 await Fence(self._server, name).terminate_sessions(ACTIVATION_TERMINATION_SECONDS)
             if await self._names.has_database(original_name):
-                logger.warning("database_name_taken", database=name, original_name=original_name)
-            else:
-                name = original_name
-        return self._names.plan_rename(copy, name, new_copy)
+                raise SqlBusyError(
+                    f'another database is called "{original_name}": rename or drop that one'
+                )
+        return self._names.plan_rename(copy, original_name, new_copy)
 
     def apply_rename(self, rename: Rename) -> None:
         self._names.apply_rename(rename)

@@ -23,7 +23,7 @@ from tenantshift.postgres.moves.copy_engine import CopySource
 from tenantshift.postgres.moves.handoff_rename import HandoffRename
 from tenantshift.postgres.moves.incoming import IncomingContext, IncomingMove
 from tenantshift.postgres.moves.outgoing import OutgoingContext, OutgoingMove
-from tenantshift.postgres.moves.property_guard import build_property_check
+from tenantshift.postgres.moves.property_guard import build_property_check, build_statement_wait
 from tenantshift.postgres.moves.unknown_handoffs import UnknownHandoffs
 from tenantshift.postgres.sql.hosts import PrimaryHost
 from tenantshift.postgres.sql.plpgsql import install_plpgsql
@@ -54,6 +54,7 @@ from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.postgres.transfer.work_gate import WorkGate
 from tenantshift.protocol.commands import CopyEntry, DiskScan, FreezePoint
 from tenantshift.protocol.errors import (
+    RefusedError,
     StaleEpochError,
     UnavailableError,
 )
@@ -93,7 +94,7 @@ class PostgresDriver:
         get_passwords: Callable[[], Mapping[str, str]],
         get_connection_parameters: Callable[[], Mapping[str, Any]],
     ) -> None:
-        self._member = member
+        self._member, self._server_name = member, service.server_name
         self._problems, self._tasks = service.problems, service.problems.tasks
         self.get_passwords = get_passwords
         self.store = store
@@ -118,7 +119,7 @@ class PostgresDriver:
         )
         self.gate = DatabaseGate(server, self.ledger, self.names, host.other_hosts)
         self.unknown_handoffs = UnknownHandoffs(
-            server, self.ledger, self.gate, self._freezes, service.problems
+            server, self.ledger, self.gate, self._freezes, service.held_copies, service.problems
         )
         self._export_gate = WorkGate(
             lambda: MAX_CONCURRENT_DUMPS if self.usage.has_traffic() else math.inf
@@ -180,7 +181,7 @@ class PostgresDriver:
         held = {*self._freezes.inherited, *self.unknown_handoffs.held.list_copies()}
         for export in self.ledger.state.exports.values():
             if export.move.source_copy not in held:
-                with contextlib.suppress(SqlError):  # The export's job repeats it.
+                with contextlib.suppress(RefusedError):  # The export's job repeats it.
                     await self.unfreeze(export.move)
 
     async def refresh_usage(self) -> None:
@@ -317,6 +318,7 @@ class PostgresDriver:
         await self._handoff_rename.commit_rename(self._rename, [*preamble, lock_timeout], check)
         return [
             lock_timeout,
+            build_statement_wait(HANDOFF_LOCK_TIMEOUT_SECONDS),
             check,
             *self._rename.build_entry_statements(),
             *(outgoing.access.build_role_check() if outgoing else []),
@@ -411,6 +413,7 @@ class PostgresDriver:
             await self.lifecycle.create_database(spec)
         else:
             await self.lifecycle.adopt_database(spec.copy, spec.adopted_database)
+        await self.names.store_own_origin(spec.copy, self._server_name)
 
     async def delete_copy(self, entry: CopyEntry) -> None:
         await self._close_import(entry.copy)
@@ -467,8 +470,16 @@ class PostgresDriver:
         if is_active and not self.gate.has_reason(move.source_copy, ClosureReason.SUPERSEDED):
             await self._freezes.exclude_handoff(move)
             self.unknown_handoffs.held.check_tenant(move.tenant)
+            await self._restore_source_name(move.source_copy)
             await self.gate.open(move.source_copy, ClosureReason.CUTOVER)
         self._end_cutover(move)
+
+    async def _restore_source_name(self, copy: CopyId) -> None:
+        """Keep `copy` frozen while another database has the name that its handoff had given up."""
+        if self.names.get_name(copy).endswith(".old") and not self.names.has_original_name(copy):
+            await self.names.check_name_unused(self.names.get_original_name(copy))
+            async with self.committer.lock:
+                await self.lifecycle.restore_active_name(copy)
 
     def _get_fence(self, move: MoveParameters) -> Fence:
         return Fence(self.server, self.names.get_name(move.source_copy))

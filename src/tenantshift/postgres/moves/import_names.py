@@ -1,4 +1,4 @@
-"""Gives a tenant its name, if another database had that at the moment of its activation."""
+"""Gives a tenant its name, if an earlier release activated it while another database had that."""
 
 from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.postgres.moves.driver import PostgresDriver

@@ -10,6 +10,8 @@ from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.state.ownership import OWNER_EXPRESSION
 
+MIN_PROGRESS_NANOSECONDS = 1_000_000
+
 _PROPERTIES_QUERY = f"""
 SELECT ROW(
     {OWNER_EXPRESSION}, datacl, datconnlimit, datistemplate, shobj_description(oid, 'pg_database'),
@@ -39,6 +41,51 @@ BEGIN
     END IF;
 END
 """
+# Between resolving a name and requesting its lock, a backend uses microseconds of CPU time, and
+# has none of `waits`. The first change of a CPU sample can be earlier time that is credited late.
+_AWAIT_EARLIER_STATEMENTS = f"""
+DECLARE started_at timestamptz := clock_timestamp(); earlier text[]; backend record; cpu_ns int8;
+    first_ns jsonb := jsonb_build_object(); baseline_ns jsonb := first_ns;
+    passed int[] := ARRAY[]::int[]; stalled int;
+    waits text[] := ARRAY['Activity', 'Client', 'Extension', 'IPC', 'Lock', 'Timeout'];
+BEGIN
+    PERFORM pg_stat_clear_snapshot();
+    earlier := ARRAY(SELECT (pid, query_start)::text FROM pg_stat_get_activity(NULL));
+    LOOP
+        stalled := NULL;
+        FOR backend IN SELECT pid, pid::text AS key, wait_event_type FROM pg_stat_get_activity(NULL)
+            WHERE state IN ('active', 'fastpath function call') AND datid IS NOT NULL
+                AND (pid, query_start)::text = ANY(earlier) AND pid <> ALL(passed)
+                AND backend_type NOT IN ('autovacuum worker', 'parallel worker')
+                AND (usesysid, application_name) <> (
+                    SELECT usesysid, application_name FROM pg_stat_get_activity(pg_backend_pid()))
+        LOOP
+            BEGIN
+                cpu_ns := split_part(
+                    pg_read_file(format('/proc/%s/schedstat', backend.pid), 0, 64, true), ' ', 1);
+            EXCEPTION WHEN OTHERS THEN cpu_ns := NULL;
+            END;
+            IF backend.wait_event_type = ANY(waits)
+                OR cpu_ns > (baseline_ns ->> backend.key)::int8 + {MIN_PROGRESS_NANOSECONDS}
+            THEN
+                passed := passed || backend.pid;
+                CONTINUE;
+            END IF;
+            stalled := backend.pid;
+            first_ns := jsonb_build_object(backend.key, cpu_ns) || first_ns;
+            IF cpu_ns > (first_ns ->> backend.key)::int8 THEN
+                baseline_ns := jsonb_build_object(backend.key, cpu_ns) || baseline_ns;
+            END IF;
+        END LOOP;
+        EXIT WHEN stalled IS NULL;
+        IF clock_timestamp() > started_at + make_interval(secs => {{timeout_seconds}}) THEN
+            RAISE 'the statement of pid % makes no progress, and may be about to change the '
+                'database: end it, and move the tenant again', stalled;
+        END IF;
+        PERFORM pg_sleep(0.001), pg_stat_clear_snapshot();
+    END LOOP;
+END
+"""
 
 
 async def read_property_digest(server: PostgresServer, database: str) -> str:
@@ -47,6 +94,16 @@ async def read_property_digest(server: PostgresServer, database: str) -> str:
     for grants in await server.fetch_column(_GRANTS_QUERY, database):
         refuse_invalid_text(grants, f'the name of a grantee of database "{database}"')
     return hashlib.sha256(restore_bytes(text)).hexdigest()
+
+
+def build_statement_wait(timeout_seconds: float) -> str:
+    """Return a statement that fails unless each earlier one has ended or made progress.
+
+    Run it after the rename has committed. A statement that has resolved the old name then holds or
+    awaits the database's lock, where `build_property_check` finds it.
+    """
+    block = _AWAIT_EARLIER_STATEMENTS.format(timeout_seconds=timeout_seconds)
+    return f"DO {quote_literal(block)}"
 
 
 def build_property_check(database: str, digest: str) -> str:

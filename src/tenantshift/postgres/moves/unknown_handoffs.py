@@ -29,6 +29,7 @@ class UnknownHandoffs:
         ledger: LocalLedger,
         gate: DatabaseGate,
         freezes: AsynchronousFreezes,
+        held: HeldCopies,
         problems: ProblemBoard,
     ) -> None:
         self._server = server
@@ -36,7 +37,7 @@ class UnknownHandoffs:
         self._gate = gate
         self._freezes = freezes
         self._problems = problems
-        self.held = HeldCopies(problems)
+        self.held = held
 
     async def start(self) -> None:
         """Continue the holds of earlier generations."""

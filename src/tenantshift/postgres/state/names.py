@@ -260,6 +260,11 @@ class DatabaseNames:
                 return msgspec.json.encode(origin).decode()
         return entry.origin
 
+    async def store_own_origin(self, copy: CopyId, server_name: str) -> None:
+        """Record that the database of `copy` is its tenant's first, and so no other one is."""
+        origin = await self.read_successor_origin(copy, server_name)
+        await self.store_entry(copy, self.get_entry(copy)._replace(origin=origin))
+
     async def _read_databases(self) -> list[tuple[str, CopyId | None]]:
         """One snapshot has both names, even while a rename commits."""
         rows = await self._server.fetch_rows(_DATABASES_QUERY)
