@@ -1,7 +1,7 @@
 # The gateway's control plane
 
 Commit `b920ad37` is the last release that has `src/tenantshift/pgbouncer/`. The last commit that has it is the
-parent of "Replace PgBouncer with the gateway".
+parent of `08211a65`, "Replace PgBouncer with the gateway".
 
 ## The problem
 

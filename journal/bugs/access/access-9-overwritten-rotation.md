@@ -26,3 +26,5 @@ It failed before and passes now, but stays an expected failure, because a busy m
 
 **Test.** `test_password_rotation.py` in `tests/unit/pgbouncer` and `tests/postgres/access`, and `test_late_synchronization_keeps_a_newer_password` in
 `tests/postgres/access/test_revocations.py`.
+
+**Outcome.** Fixed by removal: the [gateway](../../design/gateway-control-plane.md) needs no common hash, so no password is copied without `role sync`.

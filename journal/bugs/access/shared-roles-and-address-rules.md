@@ -30,3 +30,5 @@ the second needs a login. PostgreSQL cannot decide either: its protocol carries 
 in tests/postgres/access/test_roles.py shows the fix.
 
 **Outcome.** The argument about docs 8 overlooked `CONNECT`. The [stateless check](../../design/connect-boundary.md) refuses such a move, and `tenant roles --all --restrict` lets the fleet move without the leak.
+
+**Outcome.** The [gateway](../../design/gateway-control-plane.md) uses the hash on the tenant's own server, and applies that server's address rules to its clients. Test: tests/postgres/access/test_gateway_logins.py.

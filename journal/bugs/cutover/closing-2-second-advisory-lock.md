@@ -15,3 +15,5 @@ and workers that take turns on two locks would never move. By reading, a transac
 
 **Test.** `test_session_keeps_its_lock_while_a_transaction_waits_for_another` in tests/postgres/cutover/test_dependent_sessions.py, whose expected failure shows the remainder,
 and `test_tenant_with_waiters_for_two_advisory_locks_moves`.
+
+**Outcome.** Fixed with the [gateway](../../design/gateway-control-plane.md): no cutover happens while any session holds an advisory lock, and the rules about dependencies are gone. Tests: tests/postgres/gateway/test_default_settings.py and test_lock_holders.py.

@@ -14,3 +14,5 @@ A firewall that refuses connections looks like a stopped server, and is not repo
 **Cost.** One TCP connection without a login for each PgBouncer and primary every 5 s.
 
 **Test.** `test_status_names_a_pgbouncer_that_reaches_the_agents_but_not_the_primary` in tests/postgres/failover/test_partitions.py.
+
+**Outcome.** Fixed by the [gateway](../../design/gateway-control-plane.md), which then refuses logins with `57P03`. Test: tests/postgres/failover/test_partitions.py.

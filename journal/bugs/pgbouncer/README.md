@@ -1,8 +1,10 @@
 # Bugs: PgBouncer
 
+The [gateway](../../design/gateway-control-plane.md) has replaced PgBouncer. The code and tests that these entries name are in commit `b920ad37`.
+
 - [apps-6: A move drops session pooling](apps-6-lost-pool-mode.md)
-- [client-1: A PgBouncer that starts during a cutover rejects the tenant's logins (open)](client-1-start-during-a-cutover.md)
-- [client-3: A role without `CONNECT` gets a pooled session (open)](client-3-pooled-session-after-revocation.md)
+- [client-1: A PgBouncer that starts during a cutover rejects the tenant's logins](client-1-start-during-a-cutover.md)
+- [client-3: A role without `CONNECT` gets a pooled session](client-3-pooled-session-after-revocation.md)
 - [clients-2: A session cutover pauses for 31 s and ends a transaction](clients-2-session-cutover.md)
 - [clients-4](clients-4-long-hash.md)
 - [clients-5](clients-5-stored-password.md)

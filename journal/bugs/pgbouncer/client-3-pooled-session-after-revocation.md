@@ -1,4 +1,4 @@
-# client-3: A role without `CONNECT` gets a pooled session (open)
+# client-3: A role without `CONNECT` gets a pooled session
 
 **Found by** the tester of the clients, a model. 15 s after `REVOKE CONNECT`, a new login through PgBouncer still read the tenant. After
 `ALTER ROLE app RENAME TO app_old`, a new role `app` without privileges read it as `app_old`.
@@ -16,3 +16,5 @@ A complete fix needs the agents to report each role's OID and each database's `C
 a pool when they change. That was not tried.
 
 **Test.** `test_role_without_connect_gets_no_pooled_session` in tests/postgres/access/test_open_bugs.py is an expected failure.
+
+**Outcome.** Fixed by the [gateway](../../design/gateway-control-plane.md), which reads `CONNECT` and the role's OID at each login. Test: tests/postgres/access/test_gateway_logins.py.

@@ -44,3 +44,5 @@ the backend sends data while PgBouncer is still connecting to forward the reques
 
 **Tests.** `tests/postgres/pgbouncer/test_cancellation.py`: `test_pgbouncer_survives_abandoned_cancel_requests`, and the tests of
 delayed requests and bursts. `tests/postgres/pgbouncer/test_login_isolation.py`: `test_pgbouncer_is_restarted`.
+
+**Outcome.** The [gateway](../../design/gateway-control-plane.md) has replaced PgBouncer.

@@ -15,3 +15,5 @@ A server on a Unix socket was listed here too, but its test passes.
 
 **Test.** `test_session_keeps_its_pipelined_transaction_while_a_cutover_waits` and `test_session_keeps_its_pipelined_wait_for_an_advisory_lock`
 in tests/postgres/pgbouncer/test_pooled_clients.py and test_lock_holders.py. `test_session_keeps_its_pipelined_batch_without_cap_sys_ptrace` in tests/postgres/known_issues/test_open_outage_bugs.py shows the remainder.
+
+**Outcome.** The [gateway](../../design/gateway-control-plane.md) sees each message, so it needs no `CAP_SYS_PTRACE` to find the end of a batch.

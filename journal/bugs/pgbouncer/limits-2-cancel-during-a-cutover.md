@@ -16,3 +16,5 @@ sets that to 0. The request then waits without a connection, and PgBouncer forwa
 
 **Test.** `test_cancelling_clients_stay_connected_during_moves` in tests/postgres/pgbouncer/test_cancellation_faults.py.
 `test_cancel_request_ends_a_statement_that_a_pause_waits_for` in tests/postgres/known_issues/test_open_outage_bugs.py shows the remainder.
+
+**Outcome.** Fixed by the [gateway](../../design/gateway-control-plane.md), whose pause holds no cancel request. Test: tests/postgres/gateway/test_pauses.py.

@@ -16,3 +16,5 @@ A route that is not found by then stays until a sidecar replaces it. So the erro
 or the target's agents do not.
 
 **Test.** tests/postgres/pgbouncer/test_missed_moves.py. Its case with a stopped source and orchestrator is an expected failure.
+
+**Outcome.** Fixed by the [gateway](../../design/gateway-control-plane.md), which stores no routes, and denies a tenant only on the catalog's word. Test: tests/postgres/gateway/test_starts.py.

@@ -14,3 +14,5 @@ not list yet. Waiting for those would extend one server's outage to all tenants.
 three new flags. Sidecars poll and announce every 0.1 s, instead of 0.5 s, while it does not answer.
 
 **Test.** tests/postgres/pgbouncer/test_initial_routes.py, with an expected failure for the open case.
+
+**Outcome.** Fixed by the [gateway](../../design/gateway-control-plane.md): without a route it answers `57P03`, after which libpq tries the next host. Test: tests/postgres/gateway/test_starts.py.

@@ -14,3 +14,5 @@ The second would serve stale reads. These designs for keeping the connections we
 | Let the sidecars renew | A renewal is valid only for the routes that PgBouncer has loaded, which only the supervisor knows. |
 
 **Test.** `test_clients_of_a_healthy_primary_outlast_a_paused_supervisor` in tests/postgres/pgbouncer/test_leases.py, an expected failure.
+
+**Outcome.** Fixed by the [gateway](../../design/gateway-control-plane.md), which checks its lease after each reply, and so needs no watchdog. Test: tests/postgres/gateway/test_leases.py.

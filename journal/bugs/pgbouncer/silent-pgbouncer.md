@@ -16,3 +16,5 @@ clients errors for the moved tenants until that ends.
 
 **Test.** `tests/postgres/pgbouncer/test_pooler_faults.py`: `test_move_goes_on_without_a_paused_pgbouncer_which_then_follows_it`.
 `tests/postgres/failover/test_partitions.py` has an expected failure for a PgBouncer without the control plane.
+
+**Outcome.** No move waits for a silent [gateway](../../design/gateway-control-plane.md), and it has no sidecars. One that reaches no agent or orchestrator still cannot learn a new route. Tests: tests/postgres/gateway/test_pauses.py.
