@@ -151,7 +151,7 @@ def set_role_password(
 
     The password is read from the terminal or standard input. The role itself is not changed.
     The data API needs it for an adopted database's owner, and a gateway for a role without a
-    SCRAM hash. ROLE `server:NAME` is the agents' role on the existing server NAME. For that,
+    hash. ROLE `server:NAME` is the agents' role on the existing server NAME. For that,
     `postgres`, `tenant_owner` and `tenantshift_sidecar`, run `down` and `up` afterwards.
     """
     is_generated = role in GENERATED_PASSWORD_ROLES

@@ -38,7 +38,7 @@ SELECT bool_and(sync_state = 'async') FROM pg_stat_replication JOIN pg_stat_acti
 WHERE datid IS NULL AND replay_lsn IS NOT NULL
 """
 _OWNERS_QUERY = """
-SELECT DISTINCT rolname, rolcanlogin AND NOT rolsuper, starts_with(rolpassword, 'SCRAM-')
+SELECT DISTINCT rolname, rolcanlogin AND NOT rolsuper, rolpassword IS NOT NULL
 FROM pg_database JOIN pg_authid r ON r.oid = datdba WHERE datname = ANY(%s::name[])
 """
 
@@ -76,16 +76,16 @@ async def collect_facts(
 
 
 def _check_owners(
-    rows: list[tuple[str, bool, bool | None]], roles_with_password: Container[str]
+    rows: list[tuple[str, bool, bool]], roles_with_password: Container[str]
 ) -> Iterator[Finding]:
-    for role, is_ordinary, has_scram_hash in rows:
+    for role, is_ordinary, has_hash in rows:
         problem = f'the database owner "{role}" cannot log in to a gateway'
         if not is_ordinary:
             fix = "replace it in the connection URL with a login role that is not a superuser"
             yield Finding("warning", f"{problem}, because it is SUPERUSER or NOLOGIN", fix)
-        elif not has_scram_hash and role not in roles_with_password:
+        elif not has_hash and role not in roles_with_password:
             fix = f"run `tenantshift role password {shlex.quote(role)}`"
-            yield Finding("warning", f"{problem}, because it has no SCRAM hash", fix)
+            yield Finding("warning", f"{problem}, because it has no password", fix)
 
 
 async def _check_programs(driver: PostgresDriver, facts: ServerFacts) -> None:
