@@ -34,7 +34,7 @@ pytestmark = pytest.mark.usefixtures("network_namespace")
 def test_locks_of_a_lost_gateway_host_are_released(create_cluster):
     """A client that only stops reading keeps its transaction."""
     cluster = create_server(create_cluster, 1)
-    packet_filter = start_with_packet_filter(cluster)
+    packet_filter = start_with_packet_filter(cluster, cluster.get_processes())
     tenant, gateway = create_tenant(cluster), cluster.get_process(GATEWAY)
     with (
         contextlib.closing(connect_to_tenant(cluster, tenant)) as pooled,

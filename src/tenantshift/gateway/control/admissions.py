@@ -10,6 +10,7 @@ from tenantshift.gateway.control.tenant_route import TenantRoute
 from tenantshift.gateway.interface import Admission, Rejection, TenantTarget
 from tenantshift.protocol.errors import (
     TRANSIENT_ERRORS,
+    PrimaryUnreachableError,
     StaleEpochError,
     StaleIncarnationError,
     UnavailableError,
@@ -57,7 +58,7 @@ class AdmissionClient:
         if watch is None or route.epoch != copy.epoch:
             raise UnavailableError(f"copy {copy} is no longer current")
         if watch.primary and watch.primary.probe.is_unreachable:
-            raise UnavailableError(f"the gateway {watch.primary.probe.describe_failure()}")
+            raise PrimaryUnreachableError(f"the gateway {watch.primary.probe.describe_failure()}")
         key = copy, role, _normalize_address(client_address)
         try:
             facts = await self._fetch_facts(watch, *key)

@@ -14,7 +14,12 @@ from tenantshift.gateway.data.errors import BackendError, FatalError, SqlState
 from tenantshift.gateway.data.login import Startup
 from tenantshift.gateway.data.pools import Pool
 from tenantshift.gateway.interface import Admission, TenantTarget, get_boot_time
-from tenantshift.protocol.errors import TenantNotFoundError, TenantshiftError, UnavailableError
+from tenantshift.protocol.errors import (
+    PrimaryUnreachableError,
+    TenantNotFoundError,
+    TenantshiftError,
+    UnavailableError,
+)
 from tenantshift.protocol.gateways import PoolMode
 
 if TYPE_CHECKING:
@@ -80,8 +85,11 @@ class _Backoff:
         session, now = self._session, get_boot_time()
         if error:
             self._first_failed_at, session.wait_reason = self._first_failed_at or now, str(error)
-            is_late = not session.is_greeted and now - self._first_failed_at >= LOGIN_RETRY_SECONDS
-            if is_late or isinstance(error, TenantNotFoundError):
+            is_late = now - self._first_failed_at >= LOGIN_RETRY_SECONDS
+            should_try_another = is_late or isinstance(error, PrimaryUnreachableError)
+            if isinstance(error, TenantNotFoundError) or (
+                should_try_another and not session.is_greeted
+            ):
                 raise convert_error(session.tenant.name, error) from error
         await asyncio.sleep(self._delay_seconds)
         self._delay_seconds = min(2 * self._delay_seconds, MAX_RETRY_SECONDS)

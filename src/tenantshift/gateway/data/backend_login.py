@@ -13,6 +13,8 @@ from tenantshift.protocol.gateways import format_release_setting
 from tenantshift.protocol.postgres import START_TIME_EXPRESSION, DatabaseLocation
 
 CONNECT_TIMEOUT_SECONDS = 15.0
+SERVER_USER_TIMEOUT_SECONDS = 30
+"""Keepalives do not cover unacknowledged data, which Linux would retransmit for 15 minutes."""
 
 _DEFAULT_PARAMETERS = {b"client_connection_check_interval": b"2s"}
 """The server then ends the statements of a lost gateway, but no wait for the standbys."""
@@ -29,7 +31,7 @@ async def connect_socket(
         await loop.create_unix_connection(lambda: connection, f"{host}/.s.PGSQL.{port}")
         return
     await loop.create_connection(lambda: connection, host, port)
-    connection.enable_keepalive()
+    connection.enable_keepalive(SERVER_USER_TIMEOUT_SECONDS)
     if tls.for_servers:
         connection.send_bytes(build_packet(SSL_REQUEST_CODE))
         answer = await connection.read_bytes(1)

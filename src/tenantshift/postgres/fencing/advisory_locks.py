@@ -29,9 +29,9 @@ SELECT pid, format('%s/%s', classid, objid) FROM {_LOCKS}
 """
 HOLDER_DESCRIPTION_QUERY = f"""
 SELECT format('the session of pid %s holds an advisory lock (%s)', pid, key) || '{_REMEDY}'
-FROM ({_HOLDERS_QUERY}) holders(pid, key) LIMIT 1
+FROM ({_HOLDERS_QUERY}) holders(pid, key) WHERE pid <> ALL({{own_pids}}) LIMIT 1
 """
-"""Describes one holder in `{database}`, if there is any."""
+"""Describes one holder in `{database}` other than `{own_pids}`, if there is any."""
 _END_WAITERS_STATEMENT = f"""
 SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 WHERE backend_xid IS NULL AND {MAY_END_HOLDERS}
