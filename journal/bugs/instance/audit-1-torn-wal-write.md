@@ -16,3 +16,5 @@ uncommitted changes. That position is up to 0.5 s old; see [torn-3](torn-3-unsyn
 
 **Test.** tests/postgres/instance/test_torn_wal.py, tests/unit/postgres/test_witness_rules.py and
 `test_invalid_record_may_be_torn_only_after_the_stored_flush_position` in tests/postgres/instance/test_wal_damage.py. The remainder is an expected failure in tests/postgres/known_issues/test_open_bugs.py.
+
+**Outcome.** Fixed. A crashed primary always reports its valid WAL, which a standby copies, so nothing distinguishes torn from damaged WAL. See [the design](../../design/crashed-primary-wal.md).

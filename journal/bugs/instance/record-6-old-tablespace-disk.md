@@ -15,7 +15,7 @@ Storing the last checkpoint's position instead would be exact. It was rejected: 
 **Cost and remainder.** With tablespaces, one synced write a second on each disk. A disk from the last second before a crash,
 or from while the supervisor was paused, passes. It lacks rows only if a checkpoint ended in that time.
 
-**Failed attempt.** `experiments/page_lsn_checks.py` compares the pages that the WAL names between the stamp's checkpoint and the last one. It finds
+**Failed attempt.** An experiment, since removed, compares the pages that the WAL names between the stamp's checkpoint and the last one. It finds
 that disk, but also rejects an intact one after a crash that follows a rollback: PostgreSQL empties a new table's file before it writes the abort record.
 The checkpoint may also have removed that WAL.
 
@@ -24,3 +24,5 @@ supervisor (`test_up_names_a_tablespace_that_all_instances_lack`). The admin API
 
 **Test.** `test_instance_with_a_replaced_tablespace_is_cloned` and `test_single_instance_does_not_start_without_its_tablespace`
 in tests/postgres/instance/test_tablespace_directories.py.
+
+**Outcome.** Fixed. The stamp's record names the last checkpoint, and a false alarm costs only a clone. See [the design](../../design/crashed-primary-wal.md).

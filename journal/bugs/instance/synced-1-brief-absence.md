@@ -15,3 +15,5 @@ After a forced promotion, the new primary can still have the only copy of recent
 `test_torn_wal_is_replaced_without_a_follower_only_after_a_forced_promotion` in tests/postgres/instance/test_torn_wal.py.
 The remainder after a forced promotion is an expected failure there. Removing it needs a clone beside the old data.
 So is the outage, in `test_commits_resume_if_the_other_standby_dies_before_it_follows`.
+
+**Outcome.** Both remainders are fixed. Without a follower, the instance is cloned beside its old data. See [the design](../../design/crashed-primary-wal.md).

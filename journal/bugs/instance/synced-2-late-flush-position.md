@@ -11,3 +11,5 @@ which is still an expected failure in tests/postgres/instance/test_wal_damage.py
 **Cost.** Four more queries a second on each primary with standbys.
 
 **Test.** `test_flush_position_is_stored_while_a_probe_has_no_reply` in tests/postgres/instance/test_flush_position.py.
+
+**Outcome.** The stored flush position and its test are gone. See [the design](../../design/crashed-primary-wal.md).

@@ -12,3 +12,5 @@ The operator forced the promotion of the other, which then committed nothing, be
 A forced promotion also gives up commits that only the torn instance and absent ones have. Both were so before audit-1.
 
 **Test.** `test_primary_with_a_torn_write_is_cloned_while_the_other_standby_is_absent` in tests/postgres/instance/test_torn_wal.py.
+
+**Outcome.** The wait for a follower is gone, because a clone keeps the old data until it is complete. See [the design](../../design/crashed-primary-wal.md).

@@ -13,3 +13,5 @@ written segment. Without it, the WAL counts as damaged.
 [torn-3](torn-3-unsynced-flush-position.md).
 
 **Test.** `test_invalid_record_is_damage_without_a_recent_flush_position` in tests/postgres/instance/test_wal_damage.py.
+
+**Outcome.** The stored flush position is gone, and a standby is promoted with the crashed primary's WAL. See [the design](../../design/crashed-primary-wal.md).

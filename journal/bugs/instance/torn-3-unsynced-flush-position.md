@@ -13,3 +13,5 @@ It also grew [while a standby hung](synced-2-late-flush-position.md).
 **Cost.** Two syncs a second on each primary with standbys.
 
 **Test.** tests/postgres/instance/test_flush_position.py. The window is an expected failure in tests/postgres/instance/test_wal_damage.py.
+
+**Outcome.** Fixed. The stored flush position is gone, and a standby is promoted with the crashed primary's WAL. See [the design](../../design/crashed-primary-wal.md).

@@ -17,6 +17,7 @@ from tenantshift.cli.fleet_client import FleetClient, discover_regions
 from tenantshift.cli.formatting import format_names
 from tenantshift.handoff.disk_space import measure_disk_space
 from tenantshift.launcher.state import StateDirectory, resolve_state_directory
+from tenantshift.postgres.instance.discarded_data import describe_discarded_data
 from tenantshift.protocol.admin import ErrorView
 from tenantshift.protocol.errors import (
     InvalidRequestError,
@@ -142,11 +143,20 @@ class CommandSession:
                     problems.append(f"{name} does not start: {error}")
                 elif "the disk of" in str(error):
                     problems.append(f"{name} is stalled: {error}. Next: repair that disk")
-                elif "has followed the primary" in str(error):
-                    problems.append(
-                        f"{name} waits: {error}. Next: start the absent instances, even empty"
-                    )
+                elif ". Next: " in str(error):
+                    problems.append(f"{name} is not ready: {error}")
         return problems
+
+    def list_discarded_commits(self) -> list[str]:
+        """Describe the local data directories that were kept after a forced promotion."""
+        if self.api_url or not self.state.cluster_file.exists():
+            return []
+        return [
+            description
+            for record in self.state.read_cluster_file().processes
+            if record.data_dir and self.options.region in (None, record.region)
+            for description in describe_discarded_data(record.name, Path(record.data_dir))
+        ]
 
     def confirm_action(self, question: str, *, assume_yes: bool) -> None:
         """On a terminal, abort unless the user agrees. A script is never asked."""

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import re
+import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -26,8 +27,8 @@ from tests.postgres.support.patroni import (
     send_etcd_request,
 )
 from tests.postgres.support.replicated_server import (
-    crash_instances,
     create_server,
+    detach_standby,
     disconnect_standbys,
     get_instances,
     watch_log,
@@ -54,27 +55,22 @@ def hide_promotion(cluster, leader):
     send_etcd_request(cluster, leader.server, "put", request)
 
 
-def crash_diverged_primary(cluster):
+def stop_diverged_primary(cluster):
     """Returns the instances. The last one lags, and its Patroni is suspended."""
     first, second, lagging = get_instances(cluster)
     wait_for_standbys(cluster, "db-0")
-    find_patroni(lagging).suspend()
-    with connect_to_instance(cluster, lagging) as connection:
-        connection.execute("ALTER SYSTEM SET primary_conninfo = ''")
-        connection.execute("SELECT pg_reload_conf()")
-        query = "SELECT count(*) = 0 FROM pg_stat_wal_receiver"
-        wait_until(lambda: fetch_value(connection, query), f"{lagging} has disconnected")
+    detach_standby(cluster, lagging)
     with connect_to_instance(cluster, first) as connection:
         connection.execute(COMMIT)
         disconnect_standbys(first, connection)
         connection.execute(LARGE_COMMIT)
-    crash_instances(first)
+    first.kill(signal.SIGTERM)  # After a crash, it would not start.
     return first, second, lagging
 
 
 def test_diverged_standby_neither_confirms_commits_nor_allows_its_own_rewind(create_cluster):
     cluster = create_server(create_cluster, wal_retrieve_retry_interval="5ms")
-    first, second, _ = crash_diverged_primary(cluster)
+    first, second, _ = stop_diverged_primary(cluster)
     assert promote_standby(cluster, first) == second
     hide_promotion(cluster, second)
     read_log = watch_log(first)
@@ -104,7 +100,7 @@ def test_diverged_standby_does_not_confirm_the_first_commit_after_a_promotion(cr
         cleanup.callback(connection.close)
         commit = cleanup.enter_context(ThreadPoolExecutor()).submit(commit_after_promotion)
         cleanup.callback(abort_connection, connection)
-        first, second, lagging = crash_diverged_primary(cluster)
+        first, second, lagging = stop_diverged_primary(cluster)
         assert promote_standby(cluster, first) == second
         hide_promotion(cluster, second)
         read_log = watch_log(first)

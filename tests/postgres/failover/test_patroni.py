@@ -235,7 +235,7 @@ def test_standby_that_missed_much_wal_streams_again(create_cluster, max_slot_wal
         wait_for_standbys(cluster, "db-0")
         other.kill()
         connection.execute("CREATE ROLE marker")
-    was_cloned = "standby_cannot_stream" in read_log()
+    was_cloned = "instance_needs_clone" in read_log()
     assert was_cloned == (max_slot_wal_keep_size == "16MB")
 
 

@@ -35,6 +35,7 @@ from tests.postgres.support.replicated_server import (
     execute_when_available,
     get_instances,
     insert_row,
+    stop_with_unsent_wal,
     watch_log,
 )
 from tests.postgres.support.writers import check_writers
@@ -69,7 +70,7 @@ def test_diverged_instance_with_the_new_history_file_blocks_no_promotion(create_
     cluster = create_server(create_cluster)
     tenant = create_tenant(cluster)
     old_primary, *standbys = get_instances(cluster)
-    crash_with_unsent_wal(cluster, old_primary)
+    stop_with_unsent_wal(cluster, old_primary)
     new_primary = promote_standby(cluster, old_primary)
     insert_row(cluster, tenant)
     crash_instances(*standbys)
@@ -91,7 +92,7 @@ def test_diverged_instance_follows_each_new_candidate(create_cluster):
     cluster = create_server(create_cluster)
     tenant = create_tenant(cluster)
     first, *standbys = get_instances(cluster)
-    crash_with_unsent_wal(cluster, first)
+    stop_with_unsent_wal(cluster, first)
     second = promote_standby(cluster, first)
     (third,) = set(standbys) - {second}
     insert_row(cluster, tenant)

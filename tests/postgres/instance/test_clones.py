@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
@@ -30,11 +31,14 @@ from tests.postgres.support.replicated_server import (
     crash_with_unsent_wal,
     create_server,
     create_tenant,
+    detach_standby,
     disconnect_standbys,
     get_instances,
     insert_row,
     watch_log,
 )
+
+WRITE_SEGMENT = "SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()"
 
 
 @pytest.fixture(scope="module")
@@ -79,7 +83,7 @@ def test_clone_that_precedes_its_slot_can_stream(create_cluster):
         patroni.resume()
 
     wait_for_standbys(cluster, "db-0")
-    assert "standby_cannot_stream" not in read_log()
+    assert "instance_needs_clone" not in read_log()
 
 
 def find_wal_streamer(standby):
@@ -139,7 +143,7 @@ def test_standby_that_is_slow_to_reconnect_is_not_erased(cluster, tenant):
         for _ in range(int(STALL_TIMEOUT_SECONDS) + 6):
             source.execute(query, [standby.name])
             time.sleep(1)
-        assert "standby_cannot_stream" not in read_log()
+        assert "instance_needs_clone" not in read_log()
         own.execute("ALTER SYSTEM RESET wal_retrieve_retry_interval")
         own.execute("SELECT pg_reload_conf()")
     assert_instances_have_rows(cluster, tenant, 0)
@@ -213,13 +217,7 @@ def test_rewind_waits_until_a_lost_disk_would_lose_no_commit(create_cluster):
     cluster = create_server(create_cluster)
     tenant = create_tenant(cluster)
     first, second, lagging = get_instances(cluster)
-    lagging_patroni = find_patroni(lagging)
-    lagging_patroni.suspend()  # It neither reconnects nor follows the next primary.
-    with connect_to_instance(cluster, lagging) as connection:
-        connection.execute("ALTER SYSTEM SET primary_conninfo = ''")
-        connection.execute("SELECT pg_reload_conf()")
-        query = "SELECT count(*) = 0 FROM pg_stat_wal_receiver"
-        wait_until(lambda: fetch_value(connection, query), f"{lagging} has disconnected")
+    detach_standby(cluster, lagging)
     insert_row(cluster, tenant)
     crash_with_unsent_wal(cluster, first)
     assert promote_standby(cluster, first) == second
@@ -229,7 +227,7 @@ def test_rewind_waits_until_a_lost_disk_would_lose_no_commit(create_cluster):
     assert "servers diverged" not in read_log()
 
     second.wipe_disk()
-    lagging_patroni.resume()
+    find_patroni(lagging).resume()
     expire_leader_lock(cluster, second)
     second.start()
 
@@ -253,3 +251,42 @@ def test_primary_restarts_while_both_standbys_are_cloned(create_cluster):
     primary.start()
 
     assert_instances_have_rows(cluster, tenant, 1)
+
+
+def run_checkpoint_across_segments(cluster, primary, connection):
+    """Returns whether the checkpoint's record is in a later segment than its redo position."""
+    connection.execute("INSERT INTO filler SELECT generate_series(1, 200000)")
+    with connect_to_instance(cluster, primary) as other, ThreadPoolExecutor(1) as executor:
+        checkpoint = executor.submit(other.execute, "CHECKPOINT")
+        while not checkpoint.done():
+            connection.execute(WRITE_SEGMENT)
+    query = "SELECT pg_walfile_name(redo_lsn) < pg_walfile_name(checkpoint_lsn)"
+    return fetch_value(connection, f"{query} FROM pg_control_checkpoint()")
+
+
+def test_rewound_primary_whose_recovery_lacks_wal_is_cloned(create_cluster):
+    """pg_rewind needs only the checkpoint's record, but recovery begins at its redo position."""
+    cluster = create_server(create_cluster, 2, wal_keep_size="16MB")
+    tenant = create_tenant(cluster)
+    insert_row(cluster, tenant)
+    primary, standby = get_instances(cluster)
+    with connect_to_instance(cluster, primary) as connection:
+        connection.execute("CREATE TABLE filler (id int)")
+        wait_until(lambda: run_checkpoint_across_segments(cluster, primary, connection), "a span")
+        for _ in range(3):
+            connection.execute(WRITE_SEGMENT)
+    crash_with_unsent_wal(cluster, primary)
+    promote_standby(cluster, primary)
+    with connect_to_instance(cluster, standby) as connection:
+        query = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
+        connection.execute(f"{query} WHERE slot_type = 'physical'")
+        connection.execute("CHECKPOINT")
+    read_log = watch_log(primary)
+
+    primary.start()
+
+    expected = f"{primary.name} is not ready"
+    wait_until(lambda: "has already been removed" in read_log(), "its recovery lacks WAL")
+    assert expected in cluster.run_command("status").stdout
+    assert_instances_have_rows(cluster, tenant, 1)
+    assert "its recovery needs the WAL at" in read_log()

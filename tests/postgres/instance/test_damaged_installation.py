@@ -5,8 +5,9 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
+from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.postgres.instance.installation_store import InstallationStore
 from tenantshift.postgres.instance.settings import Installation, InstanceStatus
-from tenantshift.postgres.instance.supervisor import Supervisor
 from tenantshift.protocol.errors import InvalidRequestError, UnsupportedVersionError
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import wait_for_standbys
@@ -28,10 +29,9 @@ async def load_installation(directory, contents, probe_results):
     (directory / "pgdata/global/pg_control").write_bytes(OWN_IDENTIFIER.to_bytes(8))
     (directory / "installation.json").write_text(contents)
     settings = Mock(instances=(), list_peers=lambda: ["a", "b"])
-    supervisor = Supervisor(settings, Mock(), Mock(path=directory))
-    supervisor._probe_peers = AsyncMock(side_effect=probe_results)
-    await supervisor.load_installation()
-    return supervisor
+    store = InstallationStore(settings, DataFiles(directory), AsyncMock(side_effect=probe_results))
+    await store.load_installation()
+    return store
 
 
 async def test_damaged_file_is_restored_from_a_peer_with_the_same_data(tmp_path):
@@ -52,9 +52,9 @@ async def test_instance_that_waits_for_a_peer_loads_a_restored_file(tmp_path):
         yield {}
         pytest.fail("the instance still waits for its peers")
 
-    supervisor = await load_installation(tmp_path, "", restore_file())
+    store = await load_installation(tmp_path, "", restore_file())
 
-    assert supervisor._installation == MEMBER.installation
+    assert store.current == MEMBER.installation
 
 
 async def test_file_of_a_later_release_is_not_replaced(tmp_path):

@@ -279,19 +279,27 @@ def test_tablespace_with_an_unreadable_directory_stops_no_agent(create_cluster, 
     assert_instances_have_rows(cluster, tenant, 0)
 
 
-@pytest.mark.xfail(reason="record-6", strict=True, raises=AssertionError)
-def test_disk_from_after_the_last_stamp_is_found_to_be_old(directory):
+@pytest.mark.parametrize("is_stamped", [True, False])
+@pytest.mark.parametrize("has_supervisor_restarted", [True, False])
+def test_disk_from_after_the_last_stamp_is_found_to_be_old(
+    directory, is_stamped, has_supervisor_restarted
+):
     location, snapshot = create_location(directory / "disk"), directory / "snapshot"
     with run_external_server(standby_count=0) as (instance,):
-        stamps = TablespaceStamps(DataFiles(instance.data_directory), "owner")
+        files = DataFiles(instance.data_directory)
+        stamps = TablespaceStamps(files, "owner")
+        stamps.advance_counters()
         with instance.connect() as connection:
             connection.execute(f"CREATE TABLESPACE archive LOCATION '{location}'")
-            stamps.advance_counters()
+            if is_stamped:
+                stamps.advance_counters()
             shutil.copytree(location, snapshot)
             connection.execute("CREATE TABLE note TABLESPACE archive AS SELECT 1")
             connection.execute("CHECKPOINT")
         instance.crash()
         shutil.rmtree(location)
         snapshot.rename(location)
+        if has_supervisor_restarted:
+            stamps = TablespaceStamps(files, "owner")
 
-        assert stamps.check_directories()
+        assert "mount its latest disk" in stamps.check_directories()

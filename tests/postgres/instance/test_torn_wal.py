@@ -1,57 +1,46 @@
-"""A power loss can leave a primary's last WAL write incomplete. That is not a damaged disk."""
+"""A crashed primary supplies its valid WAL, whether the rest is torn or damaged."""
 
-import contextlib
 import os
-import time
-from unittest.mock import AsyncMock, Mock
+import shutil
 
 import pytest
 
 from tenantshift.postgres.instance.data_files import DataFiles
-from tenantshift.postgres.instance.data_guard import DataGuard
-from tenantshift.postgres.instance.replica import PatroniReplica
-from tenantshift.postgres.instance.settings import (
-    Installation,
-    InstanceAddress,
-    InstanceStatus,
-    WalState,
-)
-from tenantshift.postgres.sql.wal_positions import parse_lsn
+from tenantshift.postgres.instance.discarded_data import read_discarded_wal
 from tenantshift.verification.polling import wait_until
-from tests.postgres.support.connections import connect_to_instance, fetch_value, is_primary_instance
-from tests.postgres.support.patroni import expire_leader_lock, find_patroni
+from tests.postgres.support.connections import (
+    connect_to_instance,
+    fetch_value,
+    is_primary_instance,
+    promote_standby,
+)
+from tests.postgres.support.patroni import expire_leader_lock
 from tests.postgres.support.replicated_server import (
     assert_instances_have_rows,
     crash_instances,
+    crash_with_unsent_wal,
     create_server,
     create_tenant,
+    detach_standby,
+    disconnect_standbys,
     get_instances,
     insert_row,
     watch_log,
 )
 
 SECTOR_BYTES = 512
-PAGE_BYTES = 8192
-MAX_PAGE_HEADER_BYTES = 40
 MARKER = "<torn>"
+QUORUM_QUERY = "SELECT count(*) FROM pg_stat_replication WHERE sync_state IN ('quorum', 'sync')"
 
 
-def crash_during_wal_write(cluster, primary, synchronous_commit="local"):
+def crash_during_wal_write(cluster, primary):
     """One sector of an unacknowledged record is missing, and the later pages are written."""
-    query = "SELECT pg_walfile_name(lsn), lsn::text FROM pg_current_wal_flush_lsn() lsn"
     with connect_to_instance(cluster, primary) as connection:
-        connection.execute(f"SET synchronous_commit = {synchronous_commit}")
-        # The stored position must be in the last segment, and not at the start of a page.
-        connection.execute("SELECT pg_switch_wal()")
-        lsn = "0/0"
-        while parse_lsn(lsn) % PAGE_BYTES <= MAX_PAGE_HEADER_BYTES:  # The agents write too.
-            connection.execute("SELECT pg_logical_emit_message(true, '', '')")
-            name, lsn = connection.execute(query).fetchone()
+        disconnect_standbys(primary, connection)
+        connection.execute("SELECT pg_switch_wal()")  # The standbys then lack a whole segment.
         connection.execute(f"SELECT pg_logical_emit_message(true, '', repeat('{MARKER}', 4000))")
     crash_instances(primary)
-    files = DataFiles(primary.data_directory)
-    files.store_flush_position(int(name[:8], 16), parse_lsn(lsn))
-    for path in files.list_wal_segments():
+    for path in DataFiles(primary.data_directory).list_wal_segments():
         if (offset := path.read_bytes().find(MARKER.encode() * 200)) >= 0:
             with path.open("r+b") as file:
                 os.pwrite(file.fileno(), bytes(SECTOR_BYTES), offset + -offset % SECTOR_BYTES)
@@ -81,9 +70,10 @@ def test_primary_with_a_torn_write_supplies_the_commit_that_a_bad_disk_lost(
         instance.start()
 
     assert_instances_have_rows(cluster, tenant, 1)
+    assert not is_primary_instance(cluster, primary), "its pages may be ahead of its WAL"
 
 
-def test_primary_with_a_torn_write_is_cloned_while_the_other_standby_is_absent(create_cluster):
+def test_primary_with_a_torn_write_rejoins_while_the_other_standby_is_absent(create_cluster):
     cluster = create_server(create_cluster)
     tenant = create_tenant(cluster)
     primary, candidate, absent = get_instances(cluster)
@@ -96,140 +86,104 @@ def test_primary_with_a_torn_write_is_cloned_while_the_other_standby_is_absent(c
     candidate.start()
     wait_until(lambda: "force-promotion" in read_candidate_log(), "the log names the override")
     primary.start()
-    wait_until(lambda: "wal_is_damaged" in read_primary_log(), f"{primary} has read its WAL")
+    wait_until(lambda: "data_is_unchecked" in read_primary_log(), f"{primary} has read its WAL")
 
     (candidate.data_directory / "force-promotion").touch()
 
     wait_until(lambda: is_primary_instance(cluster, candidate), f"{candidate} is promoted")
     with connect_to_instance(cluster, candidate) as connection:
-        query = "SELECT count(*) FROM pg_stat_replication WHERE sync_state IN ('quorum', 'sync')"
-        wait_until(lambda: fetch_value(connection, query), f"{primary} is a synchronous standby")
+        wait_until(
+            lambda: fetch_value(connection, QUORUM_QUERY), f"{primary} is a synchronous standby"
+        )
     insert_row(cluster, tenant)
     assert_instances_have_rows(cluster, tenant, 2)
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(reason="audit-1", strict=True, raises=AssertionError)
-def test_torn_write_without_a_stored_flush_position_loses_no_commit(create_cluster):
-    cluster = create_server(create_cluster)
-    tenant = create_tenant(cluster)
-    instances = primary, synchronous, lagging = get_instances(cluster)
-    snapshot = synchronous.snapshot_disk()
-    crash_instances(lagging)
-    insert_row(cluster, tenant)
-    crash_instances(synchronous)
-    crash_during_wal_write(cluster, primary)
-    (primary.data_directory / "flushed-wal").unlink()
-    expire_leader_lock(cluster, primary)
-    synchronous.restore_disk(snapshot)
-
-    for instance in instances:
-        instance.start()
-
-    (promoted,) = wait_until(
-        lambda: [item for item in instances if is_primary_instance(cluster, item)], "a promotion"
-    )
-    assert promoted == primary, f"{promoted} lacks the commit"
-
-
-def promote_without_a_follower(cluster, tenant):
-    """Returns the former primary, which has a torn write, the new one, and a detached standby."""
-    primary, candidate, lagging = get_instances(cluster)
-    crash_instances(lagging)
-    insert_row(cluster, tenant)
-    find_patroni(candidate).suspend()
-    agents = [cluster.get_process(f"db-0-{index}") for index in range(2)]
-    crash_instances(*agents)  # The candidate would acknowledge their commits after the torn record.
-    crash_during_wal_write(cluster, primary, synchronous_commit="on")
-    crash_instances(candidate)
-    expire_leader_lock(cluster, primary)
-    read_lagging_log, read_primary_log = watch_log(lagging), watch_log(primary)
-    lagging.start()
-    wait_until(lambda: "force-promotion" in read_lagging_log(), f"{lagging} is detached")
-    find_patroni(lagging).suspend()  # The instance is a witness, but follows no primary.
-    expire_leader_lock(cluster, lagging)
-    for process in (candidate, primary, *agents):
-        process.start()
-    wait_until(lambda: "waits_for_a_follower" in read_primary_log(), f"{candidate} is promoted")
-    return primary, candidate, lagging
-
-
-@pytest.mark.extended
-@pytest.mark.xfail(reason="synced-1", raises=AssertionError)
 def test_commits_resume_if_the_other_standby_dies_before_it_follows(create_cluster):
     cluster = create_server(create_cluster)
-    _, candidate, lagging = promote_without_a_follower(cluster, create_tenant(cluster))
+    tenant = create_tenant(cluster)
+    primary, candidate, lagging = get_instances(cluster)
+    detach_standby(cluster, lagging)
+    insert_row(cluster, tenant)
+    crash_with_unsent_wal(cluster, primary)
+    assert promote_standby(cluster, primary) == candidate
+    read_log = watch_log(primary)
+    primary.start()
+    wait_until(lambda: "waits_for_a_follower" in read_log(), f"{primary} needs a rewind")
 
     crash_instances(lagging)
 
-    query = "SELECT count(*) FROM pg_stat_replication WHERE sync_state IN ('quorum', 'sync')"
     with connect_to_instance(cluster, candidate) as connection:
-        with contextlib.suppress(TimeoutError):
-            wait_until(lambda: fetch_value(connection, query), "a synchronous standby", 30)
-        assert fetch_value(connection, query), f"no standby confirms the commits of {candidate}"
+        wait_until(lambda: fetch_value(connection, QUORUM_QUERY), "a synchronous standby")
+    assert_instances_have_rows(cluster, tenant, 1)
+    wait_until(
+        lambda: not DataFiles(primary.data_directory).previous_pgdata.exists(), "the erasure"
+    )
 
 
-@pytest.mark.extended
-def test_primary_with_a_torn_write_is_kept_while_a_standby_is_briefly_paused(create_cluster):
+def reject_replication(cluster, primary):
+    """Makes each clone of `primary` fail, until its supervisor restarts."""
+    rules = primary.data_directory / "pg_hba.conf"
+    rules.write_text("host replication all all reject\n" + rules.read_text())
+    with connect_to_instance(cluster, primary) as connection:
+        connection.execute("SELECT pg_reload_conf()")
+
+
+@pytest.mark.parametrize("is_forced", [False, pytest.param(True, marks=pytest.mark.extended)])
+def test_clone_without_a_follower_keeps_the_second_copy_of_a_commit(create_cluster, is_forced):
     cluster = create_server(create_cluster)
     tenant = create_tenant(cluster)
-    primary, candidate, lagging = promote_without_a_follower(cluster, tenant)
-    control_file = DataFiles(primary.data_directory).pgdata / "global/pg_control"
-
-    with lagging.keep_paused():
-        deadline = time.monotonic() + 15
-        while time.monotonic() < deadline:
-            assert control_file.exists(), f"{primary} was erased"
-            time.sleep(0.01)
-        wait_until(lambda: "has followed" in cluster.run_command("status").stdout, "the reason")
-        crash_instances(candidate)
+    primary, candidate, lagging = get_instances(cluster)
+    detach_standby(cluster, lagging)
+    insert_row(cluster, tenant)
+    crash_during_wal_write(cluster, primary)
+    if is_forced:
+        crash_instances(candidate, lagging)
+        expire_leader_lock(cluster, primary)
+        force_promotion(cluster, candidate)
+    else:
+        assert promote_standby(cluster, primary) == candidate
+        crash_instances(lagging)
+    read_log = watch_log(primary)
+    primary.start()
+    wait_until(lambda: "waits_for_a_follower" in read_log(), f"{primary} needs a rewind")
+    reject_replication(cluster, candidate)
+    wait_until(lambda: "pg_basebackup" in read_log(), f"{primary} tries to clone")
 
     candidate.wipe_disk()
+
+    expire_leader_lock(cluster, candidate)
     candidate.start()
+    lagging.start()
     assert_instances_have_rows(cluster, tenant, 1)
 
 
-async def check_clone(tmp_path, is_absent, was_force_promoted, has_had_follower):
-    """Returns whether an instance with a torn write is cloned. `is_absent` is about a third."""
-    source, other = (InstanceAddress(name, f"{name}:1", f"{name}:2") for name in ("a", "b"))
-    settings = Mock(
-        data_directory=tmp_path, is_asynchronous=False, list_peers=lambda: [source, other]
-    )
-    guard = DataGuard(settings, DataFiles(tmp_path), Mock(), Mock(), tmp_path, Mock())
-    guard.is_damaged, guard.torn_wal_end = True, (1, 100)
-    patroni = Mock(call_api=AsyncMock(return_value="{}"))
-    replica = PatroniReplica(settings, patroni, Mock(), Mock(), guard, Mock(), Mock(), "")
-    wal = WalState(
-        is_primary=True,
-        timeline=2,
-        flush_lsn=200,
-        replay_lsn=200,
-        has_had_follower=has_had_follower,
-    )
-    installation = Installation(0, None)
-    peers = {source: InstanceStatus(installation, 1, wal, was_force_promoted=was_force_promoted)}
-    if not is_absent:
-        peers[other] = InstanceStatus(installation, 1, None)
-
-    is_cloned = await replica._check_failed_starts(source, peers)
-
-    assert guard.awaits_follower != is_cloned
-    return is_cloned
+def force_promotion(cluster, instance):
+    read_log = watch_log(instance)
+    instance.start()
+    wait_until(lambda: "force-promotion" in read_log(), "the log names the override")
+    (instance.data_directory / "force-promotion").touch()
+    wait_until(lambda: is_primary_instance(cluster, instance), f"{instance} is promoted")
 
 
-@pytest.mark.parametrize("has_had_follower", [False, True])
-@pytest.mark.parametrize("was_force_promoted", [False, True])
-@pytest.mark.parametrize("is_absent", [False, True])
-async def test_torn_wal_is_replaced_without_a_follower_only_after_a_forced_promotion(
-    tmp_path, is_absent, was_force_promoted, has_had_follower
-):
-    is_cloned = await check_clone(tmp_path, is_absent, was_force_promoted, has_had_follower)
+def test_data_with_commits_that_a_forced_promotion_discarded_is_kept(create_cluster):
+    cluster = create_server(create_cluster)
+    tenant = create_tenant(cluster)
+    primary, synchronous, lagging = get_instances(cluster)
+    crash_instances(lagging)
+    insert_row(cluster, tenant, "<discarded>")
+    crash_instances(primary, synchronous)
+    expire_leader_lock(cluster, primary)
+    force_promotion(cluster, lagging)
 
-    assert is_cloned == (has_had_follower or (is_absent and was_force_promoted))
+    cluster.start()
 
-
-@pytest.mark.xfail(reason="synced-1", strict=True, raises=AssertionError)
-async def test_torn_wal_is_kept_after_a_forced_promotion(tmp_path):
-    assert not await check_clone(
-        tmp_path, is_absent=True, was_force_promoted=True, has_had_follower=False
-    )
+    assert_instances_have_rows(cluster, tenant, 0)
+    problems = cluster.run_command("status", "--json").stdout
+    for instance in (primary, synchronous):
+        (directory,) = instance.data_directory.glob("discarded-*")
+        assert read_discarded_wal(directory).commit_count >= 1
+        assert any(b"<discarded>" in path.read_bytes() for path in directory.glob("pg_wal/0*"))
+        assert str(directory) in problems
+        shutil.rmtree(directory)
+    assert "discarded" not in cluster.run_command("status", "--json").stdout

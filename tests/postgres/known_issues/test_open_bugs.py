@@ -8,8 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from tenantshift.postgres.instance.data_files import DataFiles
-from tests.postgres.instance import test_torn_wal
 from tests.postgres.operations.test_reinstallation import create_unlogged_row
 from tests.postgres.support.connections import (
     connect_to_tenant,
@@ -69,17 +67,3 @@ def test_rolling_restart_keeps_unlogged_tables(create_cluster):
     tenant = create_unlogged_row(cluster)
     cluster.run_json("restart", "db-0-postgres-0", "db-0-postgres-1")
     assert execute_when_available(cluster, tenant, COUNT_QUERY) == 1
-
-
-@pytest.mark.extended
-@pytest.mark.xfail(reason="audit-1", raises=AssertionError)
-def test_torn_write_after_a_page_aligned_flush_loses_no_commit(create_cluster, monkeypatch):
-    store_flush_position = DataFiles.store_flush_position
-    monkeypatch.setattr(
-        DataFiles,
-        "store_flush_position",
-        lambda files, timeline, lsn: store_flush_position(files, timeline, lsn - lsn % 8192),
-    )
-    test_torn_wal.test_primary_with_a_torn_write_supplies_the_commit_that_a_bad_disk_lost(
-        create_cluster, "old"
-    )

@@ -1,6 +1,7 @@
 """Faults and checks for a server `db-0` under Patroni, whose tenant has a table `note`."""
 
 import contextlib
+import signal
 import time
 from pathlib import Path
 
@@ -22,7 +23,7 @@ from tests.postgres.support.connections import (
     list_instances,
     wait_for_standbys,
 )
-from tests.postgres.support.patroni import expire_leader_lock
+from tests.postgres.support.patroni import expire_leader_lock, find_patroni
 
 COUNT_QUERY = "SELECT count(*) FROM note"
 
@@ -117,9 +118,30 @@ def disconnect_standbys(primary, connection):
     wait_until(lambda: fetch_value(connection, query), "no standby is connected")
 
 
-def crash_with_unsent_wal(cluster, primary):
+def detach_standby(cluster, standby):
+    """It stays a verified witness, but neither reconnects nor follows the next primary."""
+    find_patroni(standby).suspend()
+    with connect_to_instance(cluster, standby) as connection:
+        connection.execute("ALTER SYSTEM SET primary_conninfo = ''")
+        connection.execute("SELECT pg_reload_conf()")
+        query = "SELECT count(*) = 0 FROM pg_stat_wal_receiver"
+        wait_until(lambda: fetch_value(connection, query), f"{standby} has disconnected")
+
+
+def _write_unsent_wal(cluster, primary):
     with connect_to_instance(cluster, primary) as connection:
         disconnect_standbys(primary, connection)
         connection.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 1000))")
+
+
+def crash_with_unsent_wal(cluster, primary):
+    _write_unsent_wal(cluster, primary)
     crash_instances(primary)
+    expire_leader_lock(cluster, primary)
+
+
+def stop_with_unsent_wal(cluster, primary):
+    """Unlike a crashed primary, it then starts as a diverged standby."""
+    _write_unsent_wal(cluster, primary)
+    primary.kill(signal.SIGTERM)
     expire_leader_lock(cluster, primary)

@@ -7,14 +7,15 @@ from msgspec.structs import replace
 
 from tenantshift.postgres.instance.promotion import (
     PromotionVerdict,
-    can_give_up_data,
+    can_erase_before_clone,
     can_replace_leader,
+    can_rewind_in_place,
     has_all_commits,
     is_superseded,
     judge_promotion,
 )
 from tenantshift.postgres.instance.settings import (
-    CopySource,
+    CloneSource,
     Installation,
     InstanceStatus,
     WalState,
@@ -91,7 +92,7 @@ def test_primary_is_superseded_only_if_it_can_have_no_quorum():
 
 
 def test_two_empty_peers_are_witnesses_only_if_the_candidate_has_what_they_gave_up():
-    candidate, erased = create_status(100), replace(EMPTY, copy_source=CopySource("b:1", (2, 300)))
+    candidate, erased = create_status(100), replace(EMPTY, copy_source=CloneSource("b:1", (2, 300)))
     assert judge(candidate, EMPTY, EMPTY) is PromotionVerdict.UNDECIDED
     assert judge(candidate, erased, EMPTY) is PromotionVerdict.UNDECIDED
     assert judge_promotion(candidate, "d:1", [erased, erased], 2) is PromotionVerdict.UNDECIDED
@@ -101,13 +102,13 @@ def test_two_empty_peers_are_witnesses_only_if_the_candidate_has_what_they_gave_
 
 
 def test_intact_data_is_given_up_only_once_two_instances_have_its_commits():
-    primary, diverged = create_status(100, is_primary=True), replace(EMPTY, awaits_follower=True)
-    assert not can_give_up_data("a", primary, {"c": None})
-    assert not can_give_up_data("a", primary, {"c": create_status(50)})
-    assert can_give_up_data("a", create_status(100, has_had_follower=True), {"c": None})
-    assert can_give_up_data("a", primary, {})
-    assert can_give_up_data("a", primary, {"c": diverged})
-    assert not can_give_up_data("c", primary, {"a": diverged})
+    primary = create_status(100, is_primary=True)
+    assert not can_rewind_in_place(primary, 3)
+    assert can_rewind_in_place(create_status(100, has_had_follower=True), 3)
+    assert can_rewind_in_place(primary, 2)
+    assert can_erase_before_clone((1, 50), 1, [primary, create_status(50, is_streaming=True)])
+    assert not can_erase_before_clone((1, 60), 1, [primary, create_status(50, is_streaming=True)])
+    assert not can_erase_before_clone((1, 50), 1, [primary, create_status(50)])
 
 
 LEADER_WAL = create_status(COMMIT_LSN, is_primary=True).wal
@@ -117,7 +118,7 @@ SUCCESSOR = replace(create_status(COMMIT_LSN), has_responsive_disk=True)
 @pytest.mark.parametrize(("count", "required_count"), [(2, 2), (3, 2), (4, 3), (5, 3)])
 def test_hung_leader_is_replaced_only_by_a_majority(count, required_count):
     for peer_count in range(count):
-        is_allowed = can_replace_leader(None, [SUCCESSOR] * peer_count, count, False)
+        is_allowed = can_replace_leader([SUCCESSOR] * peer_count, count)
         assert is_allowed == (peer_count >= required_count)
 
 
@@ -132,12 +133,4 @@ def test_hung_leader_is_replaced_only_by_a_majority(count, required_count):
     ids=["slow_disk", "stopped", "restarted", "primary"],
 )
 def test_unusable_peer_does_not_replace_a_hung_leader(peer):
-    assert not can_replace_leader(LEADER_WAL, [SUCCESSOR, peer], 3, False)
-    assert not can_replace_leader(LEADER_WAL, [peer], 2, True)
-
-
-def test_asynchronous_standby_replaces_a_hung_leader_only_with_all_of_its_wal():
-    assert can_replace_leader(LEADER_WAL, [SUCCESSOR], 2, True)
-    assert not can_replace_leader(None, [SUCCESSOR], 2, True)
-    ahead = replace(LEADER_WAL, flush_lsn=COMMIT_LSN + 1)
-    assert not can_replace_leader(ahead, [SUCCESSOR], 2, True)
+    assert not can_replace_leader([SUCCESSOR, peer], 3)

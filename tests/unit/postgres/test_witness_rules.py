@@ -7,10 +7,11 @@ from msgspec.structs import replace
 
 from tenantshift.postgres.instance.promotion import (
     PromotionVerdict,
-    is_torn_wal_required,
+    can_replay_wal,
     judge_promotion,
+    needs_own_pages,
 )
-from tenantshift.postgres.instance.settings import CopySource, InstanceStatus
+from tenantshift.postgres.instance.settings import CloneSource, InstanceStatus, UncheckedWal
 from tests.unit.postgres.test_promotion_rules import (
     COMMIT_LSN,
     EMPTY,
@@ -21,35 +22,47 @@ from tests.unit.postgres.test_promotion_rules import (
 )
 
 
-def test_torn_wal_and_one_bad_disk_give_a_candidate_with_every_commit():
-    for torn_lsn, lagging_index, damaged_index in itertools.product(
+def create_crashed_status(start_lsn, end_lsn):
+    wal = UncheckedWal(1, start_lsn, end_lsn)
+    return InstanceStatus(INSTALLATION, 1, None, is_damaged=True, unchecked_wal=wal)
+
+
+@pytest.mark.parametrize("start_lsn", [0, 150])
+def test_unchecked_wal_and_one_bad_disk_give_a_candidate_with_every_commit(start_lsn):
+    for end_lsn, lagging_index, damaged_index in itertools.product(
         (COMMIT_LSN, COMMIT_LSN + 8), range(3), range(3)
     ):
-        torn = InstanceStatus(INSTALLATION, 1, None, is_damaged=True, torn_wal_end=(1, torn_lsn))
+        crashed = create_crashed_status(start_lsn, end_lsn)
         choices = [list_possible_statuses(i != lagging_index, i == damaged_index) for i in range(2)]
         for peers in itertools.product(*choices):
             lsns = [
                 candidate.wal.flush_lsn
                 for candidate, other in itertools.permutations(peers)
-                if judge(candidate, other, torn) is PromotionVerdict.APPROVED
+                if judge(candidate, other, crashed) is PromotionVerdict.APPROVED
             ]
-            assert is_torn_wal_required(torn.torn_wal_end, 1, peers, 2) == (not lsns), peers
+            wal = crashed.unchecked_wal
+            can_copy = any(peer.wal and can_replay_wal(peer.wal, wal) for peer in peers)
+            assert needs_own_pages(wal, 1, peers, 3) == (not lsns and not can_copy), peers
             assert set(lsns) <= {COMMIT_LSN}, peers
 
 
-def test_torn_wal_is_not_replayed_while_a_peer_may_have_as_much():
+def test_crashed_primary_does_not_start_while_a_peer_may_replay_its_wal():
     restarted, starting = create_status(100, False), InstanceStatus(INSTALLATION, 1, None)
-    primary = create_status(50, timeline=2, is_primary=True)
-    assert is_torn_wal_required((1, 200), 1, [restarted, EMPTY], 2)
-    assert not is_torn_wal_required((1, 200), 1, [restarted], 2)
-    assert not is_torn_wal_required((1, 200), 1, [restarted, starting], 2)
-    assert not is_torn_wal_required((1, 200), 1, [restarted, primary], 2)
+    primary, wal = create_status(50, timeline=2, is_primary=True), UncheckedWal(1, 150, 200)
+    assert needs_own_pages(wal, 1, [restarted, EMPTY], 3)
+    assert not needs_own_pages(wal, 1, [create_status(150, False), EMPTY], 3)
+    assert not needs_own_pages(wal, 1, [restarted], 3)
+    assert not needs_own_pages(wal, 1, [restarted, starting], 3)
+    assert not needs_own_pages(wal, 1, [restarted, replace(EMPTY, has_previous_data=True)], 3)
+    assert not needs_own_pages(wal, 1, [restarted, primary], 3)
+    later_wal = UncheckedWal(3, 150, 200)
+    assert needs_own_pages(later_wal, 1, [primary], 2), "that primary is superseded"
 
 
 @pytest.mark.parametrize("count", [3, 4, 5])
 def test_old_disk_of_a_copy_source_is_approved_only_if_no_instance_can_have_more(count):
     old, read_quorum_size = create_status(100, False), count - count // 2
-    erased = replace(EMPTY, copy_source=CopySource("source:1", (2, 300)))
+    erased = replace(EMPTY, copy_source=CloneSource("source:1", (2, 300)))
     starting = InstanceStatus(INSTALLATION, 1, None)
 
     def judge_source(candidate, peers):

@@ -47,6 +47,7 @@ def show_status(session: CommandSession, watch: WatchOption = False) -> None:
         problems[:0] = [*filter(None, [stopped.result()]), *session.list_full_catalog_disks()]
         if problems:
             problems[:0] = session.list_instance_problems()
+        problems += session.list_discarded_commits()
         document = {
             "healthy": not problems,
             "problems": problems,

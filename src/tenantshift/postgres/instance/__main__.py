@@ -4,6 +4,7 @@ from tenantshift.postgres.instance.settings import (
     ChooseEndedIncarnation,
     InstanceSettings,
     ProbeInstance,
+    ReadUncheckedWal,
     ReinstallInstance,
 )
 from tenantshift.postgres.instance.supervisor import Supervisor
@@ -16,11 +17,12 @@ from tenantshift.runtime.process import ProcessContext, run_process
 async def serve_instance(settings: InstanceSettings, context: ProcessContext) -> None:
     with open_service_directory(settings.data_directory) as directory:
         supervisor = Supervisor(settings, context, directory)
-        await supervisor.load_installation()
+        await supervisor.installations.load_installation()
         dispatcher = Dispatcher()
-        dispatcher.register(ProbeInstance, supervisor.report_status)
-        dispatcher.register(ReinstallInstance, supervisor.reinstall)
-        dispatcher.register(ChooseEndedIncarnation, supervisor.choose_ended_incarnation)
+        dispatcher.register(ProbeInstance, supervisor.status.report_status)
+        dispatcher.register(ReadUncheckedWal, supervisor.status.report_wal)
+        dispatcher.register(ReinstallInstance, supervisor.reinstaller.reinstall)
+        dispatcher.register(ChooseEndedIncarnation, supervisor.reinstaller.choose_ended_incarnation)
         await context.serve_rpc(dispatcher)
         async with serve_process_http(context, check_health=supervisor.check_health):
             await supervisor.run()

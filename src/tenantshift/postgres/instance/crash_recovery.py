@@ -1,6 +1,6 @@
-"""Ends the open transactions in the WAL of a stopped standby, so that it accepts connections.
+"""Ends the open transactions in the WAL of a stopped instance, which appends checkpoints to it.
 
-This appends checkpoints to its timeline. So it is only for the instance that may be promoted.
+It lets a standby that may be promoted accept connections, and makes a crashed primary rewindable.
 """
 
 import asyncio
@@ -10,9 +10,11 @@ import structlog
 
 from tenantshift.postgres.instance.control_file import read_control_fields
 from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.protocol.errors import RefusedError
 from tenantshift.runtime.child_process import ServiceDirectory
 
 _TIMELINE_FIELDS = "Latest checkpoint's TimeLineID", "Min recovery ending loc's timeline"
+_UNLIMITED_MEGABYTES = 2**31 - 1
 
 logger = structlog.get_logger()
 
@@ -25,5 +27,9 @@ async def run_crash_recovery(directory: ServiceDirectory, files: DataFiles, prog
         logger.warning("crash_recovery_skipped_for_later_timeline")
         return
     (files.pgdata / "standby.signal").unlink(missing_ok=True)
-    argv = [programs / "postgres", "--single", "-D", directory.child_path / "pgdata", "template1"]
-    await directory.run_child(["sh", "-c", 'exec "$@" </dev/null', "sh", *argv])
+    argv = [programs / "postgres", "--single", "-D", directory.child_path / "pgdata"]
+    argv += [f"--wal_keep_size={_UNLIMITED_MEGABYTES}", "template1"]  # A rewind reads earlier WAL.
+    try:
+        await directory.run_child(["sh", "-c", 'exec "$@" </dev/null', "sh", *argv])
+    except RefusedError as error:  # The monitor clones an instance that cannot start.
+        logger.warning("crash_recovery_failed", error=str(error))

@@ -1,34 +1,50 @@
 """The files of an instance's data directory, which can be read while PostgreSQL is stopped."""
 
-import contextlib
 import fcntl
-import os
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 
-from tenantshift.postgres.instance.settings import CopySource
+from tenantshift.postgres.instance.erasure import DataEraser
+from tenantshift.postgres.instance.settings import CloneSource, UncheckedWal
 from tenantshift.postgres.instance.tablespaces import TablespaceDirectories
 from tenantshift.postgres.instance.unlogged_files import UnloggedFiles
 from tenantshift.runtime.child_process import write_service_file
 from tenantshift.runtime.data_directory import sync_directory
 from tenantshift.runtime.stored_json import decode_stored_json
 
+_CHECKPOINT_FIELD = slice(32, 40)  # ControlFileData.checkPoint
+
+
+def _store_record(path: Path, record: msgspec.Struct | None) -> None:
+    """Replace `path` durably, or remove it if `record` is None."""
+    if record:
+        write_service_file(path, msgspec.json.encode(record).decode())
+    elif path.exists():
+        path.unlink()
+        sync_directory(path.parent)
+
 
 class DataFiles:
     """`directory` contains the data directory, and the marker and lock of run_copy.sh."""
 
     def __init__(self, directory: Path) -> None:
+        self.directory = directory
         self.pgdata = directory / "pgdata"
+        self.previous_pgdata = directory / "previous-pgdata"
         self.wal_directory = self.pgdata / "pg_wal"
+        self.backup_label = self.pgdata / "backup_label"
         self.tablespaces = TablespaceDirectories(directory)
+        self.previous_tablespaces = TablespaceDirectories(directory, self.previous_pgdata.name)
+        self.eraser = DataEraser(directory)
         self.unlogged = UnloggedFiles(directory)
         self.has_invalid_control_file = False
         self._marker = directory / "incomplete-copy"
         self._lock_file = directory / "copy.lock"
         self._source_file = directory / "copy-source.json"
-        self._flush_file = directory / "flushed-wal"
+        self._rewind_marker = self.pgdata / "tenantshift-needs-rewind.json"
         self.only_copy_marker = directory / "only-copy"
 
     @property
@@ -45,48 +61,50 @@ class DataFiles:
     def remove_marker(self) -> None:
         self._marker.unlink(missing_ok=True)
 
-    def read_copy_source(self) -> CopySource | None:
+    def read_copy_source(self) -> CloneSource | None:
         path = self._source_file
-        return decode_stored_json(path.read_bytes(), CopySource, path) if path.exists() else None
+        return decode_stored_json(path.read_bytes(), CloneSource, path) if path.exists() else None
 
-    def store_copy_source(self, source: CopySource | None) -> None:
-        if source:
-            write_service_file(self._source_file, msgspec.json.encode(source).decode())
-        elif self._source_file.exists():
-            self._source_file.unlink()
-            sync_directory(self._source_file.parent)
+    def store_copy_source(self, source: CloneSource | None) -> None:
+        _store_record(self._source_file, source)
 
-    def store_flush_position(self, timeline: int, lsn: int) -> None:
-        """Does not wait for the disk. An older or missing position is also a lower bound."""
-        text = f"{self.read_system_identifier()} {timeline} {lsn}".ljust(63) + "\n"
-        flags = os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW
-        with (
-            contextlib.suppress(OSError),
-            open(os.open(self._flush_file, flags, 0o600), "w") as file,
-        ):
-            file.write(text)
+    def read_rewind_marker(self) -> UncheckedWal | None:
+        """Return the WAL with which a primary crashed, from its crash recovery until its rewind.
 
-    def sync_flush_position(self) -> None:
-        """Otherwise damage after an old position passes for a torn write after a power loss."""
-        with contextlib.suppress(OSError), self._flush_file.open("rb") as file:
-            os.fdatasync(file)
+        pg_rewind removes the file, because its source has none.
+        """
+        path = self._rewind_marker
+        return decode_stored_json(path.read_bytes(), UncheckedWal, path) if path.exists() else None
 
-    def read_flush_lsn(self, timeline: int) -> int:
-        """Return an LSN that this instance has flushed as the primary of `timeline`, or 0."""
-        with contextlib.suppress(FileNotFoundError, ValueError):
-            *key, lsn = map(int, self._flush_file.read_bytes().split())
-            if key == [self.read_system_identifier(), timeline]:
-                return lsn
-        return 0
+    def store_rewind_marker(self, wal: UncheckedWal | None) -> None:
+        _store_record(self._rewind_marker, wal)
 
     def has_interrupted_copy(self) -> bool:
         """Return whether a clone or rewind has left files, and no longer runs."""
+        return self._check_without_copy(lambda: self.is_incomplete and not self.is_empty)
+
+    def awaits_clone_beside_data(self) -> bool:
+        """Return whether the data is set aside for a clone that neither runs nor is complete."""
+        return self.previous_pgdata.exists() and self._check_without_copy(lambda: self.is_empty)
+
+    def _check_without_copy(self, condition: Callable[[], bool]) -> bool:
+        """Return False while pg_basebackup or pg_rewind runs, and otherwise `condition()`."""
         try:
             with self._lock_file.open("rb") as file:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-                return self.is_incomplete and not self.is_empty
-        except (BlockingIOError, FileNotFoundError):
+                return condition()
+        except BlockingIOError:
             return False
+        except FileNotFoundError:  # None has run yet. The second check excludes one that began.
+            return condition() and not self._lock_file.exists()
+
+    def read_major_version(self) -> int:
+        return int((self.pgdata / "PG_VERSION").read_text())
+
+    def read_checkpoint_lsn(self) -> int:
+        """Return the location of the last complete checkpoint or restartpoint."""
+        contents = (self.pgdata / "global/pg_control").read_bytes()
+        return int.from_bytes(contents[_CHECKPOINT_FIELD], sys.byteorder)
 
     def read_system_identifier(self) -> int | None:
         """Return None without a complete data directory."""
@@ -106,6 +124,11 @@ class DataFiles:
 
     def get_history_file(self, timeline: int) -> Path:
         return self.wal_directory / f"{timeline:08X}.history"
+
+    def read_history(self, timeline: int) -> str:
+        """Return the contents of the history file of `timeline`. The first timeline has none."""
+        path = self.get_history_file(timeline)
+        return path.read_text() if path.exists() else ""
 
     def list_history_timelines(self) -> list[int]:
         return [int(p.stem, 16) for p in self.wal_directory.glob("[0-9A-F]" * 8 + ".history")]

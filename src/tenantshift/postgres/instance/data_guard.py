@@ -1,4 +1,8 @@
-"""Decides when an instance's data may be started, rewound or replaced by a clone."""
+"""Decides when an instance's data may be started, rewound or replaced by a clone.
+
+A crashed primary's data files can have changes that its WAL has lost. So it offers that WAL to the
+standbys, and rejoins through a page check and a rewind. See journal/design/crashed-primary-wal.md.
+"""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -6,47 +10,70 @@ from pathlib import Path
 
 import structlog
 
-from tenantshift.postgres.instance.control_file import read_control_fields
 from tenantshift.postgres.instance.data_files import DataFiles
-from tenantshift.postgres.instance.offline_wal import OfflineWalReader
-from tenantshift.postgres.instance.promotion import (
-    can_give_up_data,
-    count_read_quorum,
-    has_all_commits,
-    is_torn_wal_required,
+from tenantshift.postgres.instance.forced_promotions import (
+    FORCE_FILE_NAME,
+    find_discarded_wal,
+    has_missed_forced_promotion,
 )
-from tenantshift.postgres.instance.settings import CopySource, InstanceSettings, PeerStatuses
+from tenantshift.postgres.instance.offline_wal import OfflineWalReader
+from tenantshift.postgres.instance.page_check import find_page_after
+from tenantshift.postgres.instance.previous_data import release_previous_data
+from tenantshift.postgres.instance.promotion import (
+    bound_confirmed_commits,
+    can_rewind_in_place,
+    can_rewind_wal,
+    has_all_commits,
+    is_sole_wal_holder,
+    needs_own_pages,
+)
+from tenantshift.postgres.instance.settings import (
+    CloneSource,
+    InstanceSettings,
+    PeerStatuses,
+    UncheckedWal,
+)
 from tenantshift.postgres.instance.tablespace_stamps import TablespaceStamps, format_stamp_owner
 from tenantshift.postgres.instance.tablespaces import (
     get_stamp_file,
+    identify_directory,
     list_stamp_files,
 )
-from tenantshift.postgres.instance.wal_damage import find_torn_wal_end, find_wal_damage
+from tenantshift.postgres.instance.wal_files import WalFiles
 from tenantshift.postgres.instance.wal_reader import WalReader
-from tenantshift.postgres.sql.wal_positions import parse_upstream
+from tenantshift.postgres.sql.wal_positions import format_lsn, parse_history, parse_upstream
 
 REWIND_PROBE_COUNT = 20
 REWIND_PROBE_INTERVAL_SECONDS = 0.25
+FOLLOWER_TIMEOUT_SECONDS = 10.0
+"""How long a rewind waits for another standby, before a clone beside the data replaces it."""
+_CRASHED_STATES = {"in production", "shutting down", "in crash recovery"}
 
 logger = structlog.get_logger()
 
 
-def find_copy_source(peers: PeerStatuses) -> CopySource | None:
+def find_clone_source(peers: PeerStatuses) -> CloneSource | None:
     """Return the primary of the latest timeline, if it has answered."""
     states = {peer.sql_address: status.wal for peer, status in peers.items() if status.wal}
     for address, wal in states.items():
         if wal.is_primary and all(other.timeline <= wal.timeline for other in states.values()):
-            return CopySource(address, wal.position)
+            return CloneSource(address, wal.position)
     return None
 
 
 async def erase_tablespaces(
     files: DataFiles, probe_peers: Callable[[], Awaitable[PeerStatuses]]
 ) -> None:
-    if files.is_empty and files.tablespaces.list_erasable():
-        peers = (await probe_peers()).values()
-        used_identities = {item for peer in peers for item in peer.tablespace_identities}
+    """Erase the marked directories that no data directory on this host uses."""
+    if files.tablespaces.list_erasable():
+        used_identities = _list_used_tablespaces(await probe_peers())
+        for tablespaces in (files.tablespaces, files.previous_tablespaces):
+            used_identities.update(map(identify_directory, tablespaces.list_directories()))
         await asyncio.to_thread(files.tablespaces.erase_directories, used_identities)
+
+
+def _list_used_tablespaces(peers: PeerStatuses) -> set[str]:
+    return {identity for peer in peers.values() for identity in peer.tablespace_identities}
 
 
 class DataGuard:
@@ -62,9 +89,11 @@ class DataGuard:
         self.files = files
         self.tablespace_problem: str | None = None
         self.is_damaged = False
-        self.torn_wal_end: tuple[int, int] | None = None
-        self.awaits_follower = False
-        self.was_force_promoted = False
+        """Whether the latest start was refused, because the data files may not match the WAL."""
+        self.unchecked_wal: UncheckedWal | None = None
+        """The valid WAL while `is_damaged`, or None if even its last checkpoint is invalid."""
+        self.clone_reason: str | None = None
+        """Why a clone must replace the data, although Patroni would rewind it."""
         self.start_count = 0
         """The starts since PostgreSQL last answered."""
         self._settings = settings
@@ -73,47 +102,115 @@ class DataGuard:
         self._probe_peers = probe_peers
         self._programs = programs
         self._stamps = stamps
+        self._force_file = files.directory / FORCE_FILE_NAME
+        self._page_check: asyncio.Task[Path | None] | None = None
+        self._lock = asyncio.Lock()  # Patroni repeats a request whose answer is slow.
+
+    async def open_wal_files(self) -> WalFiles:
+        return await asyncio.to_thread(WalFiles, self.files, self._programs)
 
     async def check_start(self) -> bool:
-        """Damaged WAL is replayed only if no other instance has data, or if it may be torn and
-        have commits that they lack.
-        """
-        self.start_count += 1
-        if self.files.is_incomplete:
-            return False
-        if not await self._check_tablespaces():
-            return False
-        await asyncio.to_thread(self.files.tablespaces.remove_copied_stamps)
-        self.files.remove_unused_histories()
-        self.files.tablespaces.clear_marks()
-        self.files.store_copy_source(None)
-        control = await asyncio.to_thread(read_control_fields, self.files.pgdata, self._programs)
-        await asyncio.to_thread(self.files.unlogged.save_files, control)
-        is_damaged, torn_end = False, None
-        if error := await asyncio.to_thread(find_wal_damage, self.files, self._programs, control):
-            torn_end = await asyncio.to_thread(
-                find_torn_wal_end, self.files, self._programs, control
-            )
-            logger.warning("wal_is_damaged", error=error, may_be_torn=torn_end is not None)
-            is_damaged = not await self._is_wal_required(torn_end)
-        self.is_damaged, self.torn_wal_end = is_damaged, torn_end if is_damaged else None
-        return not is_damaged
+        async with self._lock:
+            self.start_count += 1
+            if self.files.is_incomplete:
+                return False
+            has_tablespaces = await self._check_tablespaces()
+            wal_files = await self.open_wal_files()
+            if not has_tablespaces or self._has_crashed(wal_files.control):
+                await self._report_wal(wal_files)
+                if not (has_tablespaces and await self._may_use_own_pages()):
+                    return False
+            self._forget_wal()
+            self.files.store_rewind_marker(None)
+            await asyncio.to_thread(self.files.tablespaces.remove_copied_stamps)
+            self.files.remove_unused_histories()
+            self.files.store_copy_source(None)
+            await asyncio.to_thread(self.files.unlogged.save_files, wal_files.control)
+            return True
 
-    async def _is_wal_required(self, torn_end: tuple[int, int] | None) -> bool:
+    def _has_crashed(self, control: dict[str, str]) -> bool:
+        """A standby has a minimum recovery point instead, which its WAL must reach."""
+        is_crashed = control["Database cluster state"] in _CRASHED_STATES
+        is_copy = self.files.backup_label.exists()
+        return not is_copy and (is_crashed or self.files.read_rewind_marker() is not None)
+
+    async def _report_wal(self, wal_files: WalFiles) -> None:
+        if not self.is_damaged:
+            wal = self.files.read_rewind_marker()
+            self.unchecked_wal = wal or await asyncio.to_thread(wal_files.find_unchecked_wal)
+            self.is_damaged = True
+            logger.warning("data_is_unchecked", wal=str(self.unchecked_wal))
+
+    def _forget_wal(self) -> None:
+        self.is_damaged, self.unchecked_wal, self._page_check = False, None, None
+
+    async def _may_use_own_pages(self) -> bool:
+        """Return whether a crashed primary starts, because no other instance can replay its WAL."""
         peers = (await self._probe_peers()).values()
         if sum(peer.is_empty for peer in peers) == len(self._settings.list_peers()):
             return True
-        return torn_end is not None and is_torn_wal_required(
-            torn_end,
-            self.files.read_system_identifier(),
-            peers,
-            count_read_quorum(self._settings),
-        )
+        wal, identifier = self.unchecked_wal, self.files.read_system_identifier()
+        if wal is None or not is_sole_wal_holder(wal, identifier, peers):
+            return False
+        if self._force_file.exists():
+            return True
+        if not needs_own_pages(wal, identifier, peers, len(self._settings.instances)):
+            logger.warning("promotion_waits_for_peers", override=str(self._force_file))
+            return False
+        if path := await self._check_pages(wal):
+            logger.warning("page_is_after_wal", path=str(path), override=str(self._force_file))
+        return path is None
+
+    async def _check_pages(self, wal: UncheckedWal) -> Path | None:
+        """Return a file with a page after `wal`. The files are read only once."""
+
+        def read_pages() -> Path | None:
+            page_size = int(WalFiles(self.files, self._programs).control["Database block size"])
+            return find_page_after(self.files, page_size, wal.end_lsn)
+
+        self._page_check = self._page_check or asyncio.create_task(asyncio.to_thread(read_pages))
+        try:
+            return await asyncio.shield(self._page_check)
+        except OSError as error:
+            return Path(error.filename or self.files.pgdata)
+
+    async def prepare_rewind(self, sql_address: str) -> bool:
+        """Return whether crash recovery may prepare a rewind from the primary at `sql_address`.
+
+        That recovery appends a checkpoint, so Patroni rewinds even WAL that ends at the fork. The
+        rewind replaces the files without LSNs, and the page check covers the others.
+        """
+        wal = self.unchecked_wal
+        if self.tablespace_problem or wal is None:
+            self.clone_reason = self.tablespace_problem or "its WAL lacks its last checkpoint"
+        elif not await self._check_history(sql_address, wal):
+            return False
+        elif path := await self._check_pages(wal):
+            self.clone_reason = f"{path} has a page after its WAL's end, {format_lsn(wal.end_lsn)}"
+        elif wal == self.unchecked_wal:
+            self.files.store_rewind_marker(wal)
+            return True
+        return False
+
+    async def _check_history(self, sql_address: str, wal: UncheckedWal | None) -> bool:
+        """Return whether the primary's history allows a rewind. `wal` is None without a crash."""
+        history = await self._wal_reader.read_history(sql_address)
+        if wal and not can_rewind_wal(wal, parse_history(history)):
+            self.clone_reason = "its WAL lacks records that it had sent as the primary"
+        elif has_missed_forced_promotion(self.files, history):
+            wal_files = await self.open_wal_files()
+            end = wal.position if wal else await asyncio.to_thread(wal_files.find_valid_end)
+            if await asyncio.to_thread(find_discarded_wal, self.files, wal_files, end, history):
+                self.clone_reason = "a forced promotion has discarded the end of its WAL"
+        return self.clone_reason is None
 
     async def _check_tablespaces(self) -> bool:
+        """Also put those of a complete clone in the place of the previous ones."""
+        if self.files.previous_pgdata.exists():
+            release_previous_data(self.files, _list_used_tablespaces(await self._probe_peers()))
+        await erase_tablespaces(self.files, self._probe_peers)
         await asyncio.to_thread(self.files.tablespaces.finish_staging)
         self._set_tablespace_problem(await asyncio.to_thread(self._stamps.check_directories))
-        self.is_damaged |= self.tablespace_problem is not None
         return self.tablespace_problem is None
 
     def _mark_copied_stamps(self, peers: PeerStatuses) -> None:
@@ -137,7 +234,13 @@ class DataGuard:
             path for path in paths if list_stamp_files(path) == [get_stamp_file(path, owner)]
         )
         await erase_tablespaces(self.files, self._probe_peers)
+        previous_paths = self.files.previous_tablespaces.list_directories()
+        used_identities = _list_used_tablespaces(
+            await self._probe_peers() if previous_paths else {}
+        )
         for path in paths:
+            if path.resolve() in previous_paths and identify_directory(path) not in used_identities:
+                continue
             if any(path.glob("*")) or (path.exists() and list_stamp_files(path)):
                 self._set_tablespace_problem(
                     f"a clone needs the tablespace directory {path}, "
@@ -154,38 +257,42 @@ class DataGuard:
         # pg_rewind copies only the pages that the WAL names.
         if not self.files.is_incomplete and not await self._check_tablespaces():
             return False
-        address, refusal_count = parse_upstream(source), 0
+        address, get_time = parse_upstream(source), asyncio.get_running_loop().time
+        deadline, refusal_count, is_waiting = get_time() + FOLLOWER_TIMEOUT_SECONDS, 0, False
         while refusal_count < REWIND_PROBE_COUNT and not is_abandoned():
             peers = await self._probe_peers()
             if not self.is_replaceable_from(address, peers):
                 refusal_count += 1
-            elif self.check_follower(address, peers):
-                self.files.store_copy_source(find_copy_source(peers))
-                self._mark_copied_stamps(peers)
-                if paths := self.files.tablespaces.list_foreign_entries():
-                    # pg_rewind would delete them. With the marker it fails, and a clone follows.
-                    logger.warning("rewind_is_replaced_by_clone", foreign_path=str(paths[0]))
-                    self.files.mark_incomplete()
+            elif not await self._check_history(address, self.files.read_rewind_marker()):
+                return False
+            elif self._can_rewind_in_place(address, peers):
+                self._begin_rewind(peers)
                 return True
+            elif get_time() > deadline:
+                self.clone_reason = "it has diverged, and no other standby has followed the primary"
+                return False
+            elif not is_waiting:
+                is_waiting = True
+                logger.warning("replacement_waits_for_a_follower", source=address)
             await asyncio.sleep(REWIND_PROBE_INTERVAL_SECONDS)
         logger.warning("rewind_refused_source_may_lack_commits", source=address)
         return False
 
-    def check_follower(self, sql_address: str, peers: PeerStatuses) -> bool:
-        """Return whether intact data may be replaced by that of the primary at `sql_address`."""
+    def _can_rewind_in_place(self, sql_address: str, peers: PeerStatuses) -> bool:
         (source,) = (status for peer, status in peers.items() if peer.sql_address == sql_address)
-        others = {
-            peer.name: peers.get(peer)
-            for peer in self._settings.list_peers()
-            if peer.sql_address != sql_address
-        }
-        is_allowed = self._settings.is_asynchronous or can_give_up_data(
-            self._settings.name, source, others
-        )
-        if not is_allowed and not self.awaits_follower:
-            logger.warning("replacement_waits_for_a_follower", source=sql_address, peers=[*others])
-        self.awaits_follower = not is_allowed
-        return is_allowed
+        return can_rewind_in_place(source, len(self._settings.instances))
+
+    def _begin_rewind(self, peers: PeerStatuses) -> None:
+        if source := find_clone_source(peers):
+            own_position = self.files.read_newest_timeline(), 0  # The primary has another timeline.
+            position = bound_confirmed_commits(own_position, source.position)
+            self.files.store_copy_source(CloneSource(source.sql_address, position))
+        self._forget_wal()
+        self._mark_copied_stamps(peers)
+        if paths := self.files.tablespaces.list_foreign_entries():
+            # pg_rewind would delete them. With the marker it fails, and a clone follows.
+            logger.warning("rewind_is_replaced_by_clone", foreign_path=str(paths[0]))
+            self.files.mark_incomplete()
 
     def is_replaceable_from(self, sql_address: str, peers: PeerStatuses) -> bool:
         timeline, instance_count = self.files.read_newest_timeline(), len(self._settings.instances)

@@ -106,17 +106,9 @@ class DiskWatchdog:
         if not self._is_hung() or not await patroni.can_release_leader_lock():
             return False
         peers = await self._probe_peers()
-        own = await self._wal_reader.read_state()
-        return self._is_hung() and can_replace_leader(
-            own,
-            [
-                peer
-                for peer in peers.values()
-                if peer.system_identifier == patroni.system_identifier
-            ],
-            len(self._settings.instances),
-            self._settings.is_asynchronous,
-        )
+        members = [p for p in peers.values() if p.system_identifier == patroni.system_identifier]
+        await self._wal_reader.read_state()
+        return self._is_hung() and can_replace_leader(members, len(self._settings.instances))
 
     def _is_hung(self) -> bool:
         """A busy disk can starve the probe while PostgreSQL still flushes its WAL."""

@@ -11,10 +11,10 @@ from pathlib import Path
 
 import psutil
 
-from tenantshift.postgres.instance.control_file import read_control_fields, run_program
+from tenantshift.postgres.instance.control_file import run_program
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.settings import WalState
-from tenantshift.postgres.instance.wal_damage import find_valid_wal_end
+from tenantshift.postgres.instance.wal_files import WalFiles
 from tenantshift.postgres.sql.wal_positions import parse_lsn, parse_upstream
 
 MIN_UNCHANGED_SECONDS = 3.0
@@ -66,12 +66,15 @@ class OfflineWalReader:
         """Return None if the WAL does not make the data files consistent."""
         files, programs = self._files, self._programs
         with contextlib.suppress(FileNotFoundError, KeyError):  # They have changed meanwhile.
-            control = read_control_fields(files.pgdata, programs)
-            timeline, lsn = find_valid_wal_end(files, programs, control)
+            wal_files = WalFiles(files, programs)
+            control, (timeline, lsn) = wal_files.control, wal_files.find_valid_end()
+            has_checkpoint = lsn > parse_lsn(control["Latest checkpoint location"])
+            is_copy = files.backup_label.exists() or parse_lsn(control["Backup start location"])
+            is_complete = has_checkpoint and timeline == wal_files.newest_timeline and not is_copy
             conninfo = run_program(
                 programs / "postgres", "-C", "primary_conninfo", "-D", files.pgdata
             )
-            if lsn and not conninfo.returncode and not parse_lsn(control["Backup start location"]):
+            if is_complete and not conninfo.returncode:
                 upstream = parse_upstream(conninfo.stdout.strip())
                 if lsn >= parse_lsn(control["Minimum recovery ending location"]):
                     return WalState(

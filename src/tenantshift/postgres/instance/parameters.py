@@ -7,7 +7,6 @@ from tenantshift.postgres.instance.promotion import count_synchronous_standbys
 from tenantshift.postgres.instance.settings import InstanceSettings
 from tenantshift.postgres.sql.settings_check import (
     ADMISSION_FILE_SETTING,
-    COMPARED_TIMELINE_SETTING,
     FENCED_TIMELINE_SETTING,
     LAUNCHED_SETTING,
 )
@@ -37,7 +36,6 @@ _PARAMETERS = {
     "log_checkpoints": "off",
     LAUNCHED_SETTING: "on",
     FENCED_TIMELINE_SETTING: "none",
-    COMPARED_TIMELINE_SETTING: "none",
 }
 
 

@@ -26,6 +26,13 @@ def _may_run_in_directory(process: psutil.Process, pgdata: Path) -> bool:
         return process.status() != psutil.STATUS_ZOMBIE
 
 
+def is_postmaster_running(pgdata: Path) -> bool:
+    with contextlib.suppress(FileNotFoundError, ValueError, psutil.NoSuchProcess):
+        first_line, _, _ = (pgdata / "postmaster.pid").read_bytes().partition(b"\n")
+        return _may_run_in_directory(psutil.Process(abs(int(first_line))), pgdata)
+    return False
+
+
 def replace_stale_pid(pgdata: Path) -> None:
     """Keep the other lines, with which PostgreSQL finds backends that still use `pgdata`."""
     path = pgdata / "postmaster.pid"

@@ -4,10 +4,14 @@ Patroni elects a leader, but trusts its disk: it restarts a primary whose disk i
 is damaged. These rules do not depend on etcd's contents, which can be old as well.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 from enum import Enum, auto
 
-from tenantshift.postgres.instance.settings import InstanceSettings, InstanceStatus, WalState
+from tenantshift.postgres.instance.settings import (
+    InstanceStatus,
+    UncheckedWal,
+    WalState,
+)
 
 
 class PromotionVerdict(Enum):
@@ -21,10 +25,9 @@ def count_synchronous_standbys(instance_count: int) -> int:
     return instance_count // 2
 
 
-def count_read_quorum(settings: InstanceSettings) -> int:
-    """Asynchronous replication accepts the loss of recent commits."""
-    count = len(settings.instances)
-    return 1 if settings.is_asynchronous else count - count_synchronous_standbys(count)
+def count_read_quorum(instance_count: int) -> int:
+    """Return how many instances overlap each majority that has stored a commit."""
+    return instance_count - count_synchronous_standbys(instance_count)
 
 
 def judge_promotion(
@@ -40,27 +43,31 @@ def judge_promotion(
     may have an old or empty disk. A witness must not follow another instance than the candidate,
     or it could acknowledge a commit after it has answered. An instance without usable data is a
     witness if it is the only one, or if the candidate has the data for which it was erased.
-    One whose WAL may be torn can be intact, so it is a witness only if it is not ahead.
-    If the candidate is behind the position that a peer began to copy from it, its disk may be old.
-    That peer is a witness only once no instance can have more.
+    One with unchecked WAL can be intact, so it is a witness only if it is not ahead.
+    If the candidate is behind the position that a peer began to copy, the source's disk may be old.
+    That peer is a witness only once no instance can have more, and the source still has data.
     """
     own = candidate.wal
     if own is None or own.upstream_addresses or not _has_read_local_wal(own):
         return PromotionVerdict.UNDECIDED
     incarnation, witnesses = candidate.installation.ended_incarnation, [own.is_verified]
     unusable_count = later_copy_count = 0
+    has_peer_with_wal = any(peer.wal or peer.unchecked_wal for peer in peers)
+    may_have_source = has_peer_with_wal and all(
+        peer.wal or peer.unchecked_wal or peer.copy_source for peer in peers
+    )
     for peer in peers:
         if peer.installation.ended_incarnation > incarnation and not peer.is_empty:
             return PromotionVerdict.BEHIND
         if peer.is_empty and (source := peer.copy_source):
             if source.position <= own.position:
                 witnesses.append(False)
-            elif source.sql_address == candidate_address:
+            elif source.sql_address == candidate_address or may_have_source:
                 later_copy_count += 1
         elif peer.is_empty and candidate.is_only_copy:
             witnesses.append(False)
-        elif peer.torn_wal_end and peer.system_identifier == candidate.system_identifier:
-            if peer.torn_wal_end <= own.position:
+        elif peer.unchecked_wal and peer.system_identifier == candidate.system_identifier:
+            if peer.unchecked_wal.position <= own.position:
                 witnesses.append(False)
         elif peer.is_empty or peer.is_damaged or peer.installation.ended_incarnation < incarnation:
             unusable_count += 1
@@ -87,45 +94,52 @@ def judge_promotion(
     return PromotionVerdict.UNDECIDED
 
 
-def is_torn_wal_required(
-    torn_end: tuple[int, int],
+def can_replay_wal(standby: WalState, wal: UncheckedWal) -> bool:
+    """Return whether `wal` continues the WAL of `standby`."""
+    is_in_range = wal.start_lsn <= standby.replay_lsn < wal.end_lsn
+    return not standby.is_primary and standby.timeline == wal.timeline and is_in_range
+
+
+def is_sole_wal_holder(
+    wal: UncheckedWal, system_identifier: int | None, peers: Collection[InstanceStatus]
+) -> bool:
+    """Return whether none of `peers` has `wal`, or can replay it."""
+    members = [peer for peer in peers if peer.system_identifier == system_identifier]
+    return not any(
+        (peer.wal and (peer.wal.position >= wal.position or can_replay_wal(peer.wal, wal)))
+        or (peer.unchecked_wal and peer.unchecked_wal.position > wal.position)
+        for peer in members
+    )
+
+
+def needs_own_pages(
+    wal: UncheckedWal,
     system_identifier: int | None,
     peers: Collection[InstanceStatus],
-    read_quorum_size: int,
+    instance_count: int,
 ) -> bool:
-    """Return whether an instance whose valid WAL ends at `torn_end` must be the next primary.
-
-    Damage looks the same as a torn write, so a peer that is sure to have all commits is preferred.
-    """
+    """Return whether a crashed primary must start, because only it can supply every commit."""
     members = [peer for peer in peers if peer.system_identifier == system_identifier]
-    positions = [peer.wal.position if peer.wal else peer.torn_wal_end for peer in members]
-    verified_count = sum(bool(peer.wal and peer.wal.is_verified) for peer in members)
+    if any(has_all_commits(peer, wal.timeline, members, instance_count) for peer in members):
+        return False
+    verified_count = sum(p.wal.is_verified and not p.wal.is_primary for p in members if p.wal)
     answer_count = sum(
         has_final_position(peer) or peer.is_empty or peer.is_damaged for peer in peers
     )
-    is_ahead = all(position < torn_end for position in positions if position)
-    return is_ahead and verified_count < read_quorum_size <= answer_count
+    is_undecided = verified_count < count_read_quorum(instance_count) <= answer_count
+    return is_undecided and is_sole_wal_holder(wal, system_identifier, peers)
+
+
+def can_rewind_wal(wal: UncheckedWal, fork_lsns: dict[int, int]) -> bool:
+    """Return whether `wal` reaches the fork of the primary's history, which is `fork_lsns`.
+
+    A standby receives only flushed WAL, so a shorter one is damaged or old.
+    """
+    return wal.timeline in fork_lsns and wal.end_lsn >= fork_lsns[wal.timeline]
 
 
 def has_final_position(status: InstanceStatus) -> bool:
-    return status.wal is not None and _has_read_local_wal(status.wal)
-
-
-def have_all_restarted(statuses: Collection[InstanceStatus]) -> bool:
-    return not any(status.wal and status.wal.is_verified for status in statuses)
-
-
-def is_full_restart(own: InstanceStatus, peers: Collection[InstanceStatus], count: int) -> bool:
-    """Return whether each of `count` instances has restarted with data, and has read its WAL.
-
-    Then only old disks explain a commit that the most advanced one lacks, also without a quorum.
-    """
-    statuses = [
-        status
-        for status in (own, *peers)
-        if status.system_identifier == own.system_identifier and has_final_position(status)
-    ]
-    return len(statuses) == count and have_all_restarted(statuses)
+    return bool(status.unchecked_wal or (status.wal and _has_read_local_wal(status.wal)))
 
 
 def has_all_commits(
@@ -146,17 +160,33 @@ def has_all_commits(
     return source.wal.timeline >= timeline or follower_count > instance_count // 2
 
 
-def can_give_up_data(
-    name: str, source: InstanceStatus, others: Mapping[str, InstanceStatus | None]
-) -> bool:
-    """Return whether the intact instance `name` may be replaced by a copy of `source`.
+def can_rewind_in_place(source: InstanceStatus, instance_count: int) -> bool:
+    """Return whether pg_rewind may overwrite an instance's data with that of `source`.
 
-    A second instance must have its commits. If all `others` have diverged too, one has to begin.
+    A second instance must have its commits, if the server has a third one.
     """
-    return bool(source.wal and source.wal.has_had_follower) or all(
-        status is not None and status.awaits_follower and name < other_name
-        for other_name, status in others.items()
-    )
+    return instance_count == 2 or bool(source.wal and source.wal.has_had_follower)
+
+
+def bound_confirmed_commits(
+    own_position: tuple[int, int] | None, source_position: tuple[int, int]
+) -> tuple[int, int]:
+    """Return a position in the primary's history that covers each commit an instance confirmed.
+
+    `own_position` is the end of that instance's WAL, or None if it is unknown.
+    """
+    timeline, _ = source_position
+    if own_position is None or own_position[0] > timeline:
+        return source_position
+    return max(own_position, (timeline, 0))
+
+
+def can_erase_before_clone(
+    position: tuple[int, int], system_identifier: int | None, peers: Collection[InstanceStatus]
+) -> bool:
+    """Return whether two of `peers` are in sync up to `position`, so that a third copy is spare."""
+    states = (p.wal for p in peers if p.is_ready and p.system_identifier == system_identifier)
+    return sum(wal is not None and wal.position >= position for wal in states) > 1
 
 
 def is_superseded(own: InstanceStatus, peers: Collection[InstanceStatus], count: int) -> bool:
@@ -164,29 +194,22 @@ def is_superseded(own: InstanceStatus, peers: Collection[InstanceStatus], count:
     if own.wal is None or not own.wal.is_primary:
         return False
     later_count = sum(
-        peer.wal is not None and peer.wal.timeline > own.wal.timeline
+        wal.timeline > own.wal.timeline
         for peer in peers
+        if (wal := peer.wal or peer.unchecked_wal)
         if peer.system_identifier == own.system_identifier
     )
     return count - later_count <= count_synchronous_standbys(count)
 
 
-def can_replace_leader(
-    own: WalState | None, peers: Collection[InstanceStatus], count: int, is_asynchronous: bool
-) -> bool:
-    """Return whether `peers` could approve a promotion and commit, with no loss and no slow disk.
-
-    An asynchronous standby must have all WAL of the leader, whose state is `own`.
-    """
-    positions = [
-        peer.wal.position
+def can_replace_leader(peers: Collection[InstanceStatus], count: int) -> bool:
+    """Return whether `peers` could approve a promotion and commit, with no slow disk."""
+    standby_count = sum(
+        peer.has_responsive_disk and peer.wal.is_verified and not peer.wal.is_primary
         for peer in peers
-        if peer.has_responsive_disk and peer.wal and peer.wal.is_verified
-        if not peer.wal.is_primary
-    ]
-    if is_asynchronous:
-        return own is not None and any(position >= own.position for position in positions)
-    return len(positions) > count_synchronous_standbys(count)
+        if peer.wal
+    )
+    return standby_count > count_synchronous_standbys(count)
 
 
 def _has_read_local_wal(wal: WalState) -> bool:

@@ -51,10 +51,6 @@ class InstanceSettings(ProcessSettings, frozen=True, kw_only=True):
         """The replication slot that Patroni keeps for this instance."""
         return self.name.lower().replace("-", "_").replace(".", "_")[:63]
 
-    @property
-    def is_asynchronous(self) -> bool:
-        return self.parameters.get("synchronous_standby_names") == ""
-
     def get_own_address(self) -> InstanceAddress:
         return next(item for item in self.instances if item.name == self.name)
 
@@ -93,7 +89,7 @@ class WalState(Struct, frozen=True, kw_only=True):
         return self.timeline, self.flush_lsn
 
 
-class CopySource(Struct, frozen=True):
+class CloneSource(Struct, frozen=True):
     """The primary for whose data an instance gave up its own."""
 
     sql_address: str
@@ -101,24 +97,36 @@ class CopySource(Struct, frozen=True):
     format_version: int = FORMAT_VERSION
 
 
+class UncheckedWal(Struct, frozen=True):
+    """The valid WAL of a stopped instance whose data files may not match it."""
+
+    timeline: int
+    start_lsn: int
+    end_lsn: int
+    format_version: int = FORMAT_VERSION
+
+    @property
+    def position(self) -> tuple[int, int]:
+        return self.timeline, self.end_lsn
+
+
 class InstanceStatus(Struct, frozen=True):
     installation: Installation
     system_identifier: int | None  # None without a complete data directory
     wal: WalState | None  # None while PostgreSQL does not answer
     may_be_primary: bool = True  # by its files, so also if it is paused
-    is_damaged: bool = False  # It has files, but they are known to be unusable.
-    copy_source: CopySource | None = None  # only while the clone or rewind is incomplete
+    is_damaged: bool = False  # It has files, but does not start on them.
+    copy_source: CloneSource | None = None  # only while the clone or rewind is incomplete
     is_only_copy: bool = False  # Since its initialization, no other instance has had data.
-    awaits_follower: bool = False  # It has diverged, and is replaced once the primary has one.
+    has_previous_data: bool = False  # It gets that data back if its running clone fails.
     has_unlogged_data: bool = False  # Only its promotion would keep that.
     tablespace_identities: frozenset[str] = frozenset()
-    torn_wal_end: tuple[int, int] | None = None  # if a power loss can explain `is_damaged`
+    unchecked_wal: UncheckedWal | None = None  # only with `is_damaged`
     has_responsive_disk: bool = False  # No recent write to it was slow.
-    was_force_promoted: bool = False  # Its latest promotion needed the operator's override.
 
     @property
     def is_empty(self) -> bool:
-        return self.system_identifier is None and not self.is_damaged
+        return self.system_identifier is None and not (self.is_damaged or self.has_previous_data)
 
     @property
     def is_ready(self) -> bool:
@@ -132,6 +140,13 @@ PeerStatuses = dict[InstanceAddress, InstanceStatus]
 class ProbeInstance(Request[InstanceStatus], frozen=True):
     sender: InstanceAddress | None = None
     """Set until the sender is first verified. The receiver's flags may have its old address."""
+
+
+class ReadUncheckedWal(Request[bytes], frozen=True):
+    """The reply is the WAL from `lsn` to the end of its segment, or to the end of `wal`."""
+
+    wal: UncheckedWal  # The request fails unless the receiver still reports this value.
+    lsn: int
 
 
 class ReinstallInstance(Request[InstanceStatus], frozen=True):

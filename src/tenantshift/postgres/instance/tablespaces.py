@@ -49,13 +49,14 @@ def _add_paths(record: Path, paths: Iterable[Path]) -> None:
 class TablespaceDirectories:
     """`directory` contains the data directory. Other clusters can use the same locations."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, pgdata_name: str = "pgdata") -> None:
         self._directory = directory
+        self._pgdata = directory / pgdata_name
         self._record = directory / "erasable-tablespaces.json"
         self._copied_stamps_record = directory / "copied-stamps.json"
 
     def _list_all_links(self) -> list[Path]:
-        return sorted(filter(Path.is_symlink, self._directory.glob("pgdata/pg_tblspc/*")))
+        return sorted(filter(Path.is_symlink, self._pgdata.glob("pg_tblspc/*")))
 
     def list_links(self) -> list[Path]:
         return [link for link in self._list_all_links() if not _is_staged(link)]
@@ -63,7 +64,7 @@ class TablespaceDirectories:
     def list_directories(self, links: Iterable[Path] | None = None) -> list[Path]:
         """Return the directories that the data directory uses, or only those of `links`."""
         try:
-            version = (self._directory / "pgdata/PG_VERSION").read_text().strip()
+            version = (self._pgdata / "PG_VERSION").read_text().strip()
         except FileNotFoundError:
             return []
         links = self.list_links() if links is None else links
@@ -107,7 +108,7 @@ class TablespaceDirectories:
         return _read_paths(self._record)
 
     def mark_erasable(self, paths: Iterable[Path]) -> None:
-        """They are erased once the data directory is empty, unless `clear_marks` precedes that."""
+        """The next `erase_directories` erases those that are unused by then."""
         _add_paths(self._record, paths)
 
     def mark_copied_stamps(self, owner: str, used_identities: Collection[str]) -> None:
@@ -123,7 +124,7 @@ class TablespaceDirectories:
                 sync_directory(path.parent)
         self._copied_stamps_record.unlink(missing_ok=True)
 
-    def clear_marks(self) -> None:
+    def _clear_marks(self) -> None:
         if self._record.exists():
             self._record.unlink()
             sync_directory(self._directory)
@@ -138,4 +139,4 @@ class TablespaceDirectories:
                 for stamp_file in list_stamp_files(path):
                     stamp_file.unlink()
                 sync_directory(path.parent)
-        self.clear_marks()
+        self._clear_marks()

@@ -49,6 +49,10 @@ _IS_SEGMENT_REMOVED_QUERY = """
 SELECT NOT EXISTS (
     SELECT FROM pg_ls_waldir() WHERE substr(name, 9) = substr(pg_walfile_name('{lsn}'), 9))
 """
+_HISTORY_QUERY = """
+SELECT pg_read_file('pg_wal/' || left(name, 8) || '.history', 0, 1e8::int8, true)
+FROM pg_walfile_name(pg_current_wal_insert_lsn()) name
+"""
 _INCARNATION_QUERY = "SELECT max((assignment ->> 'incarnation')::int) FROM tenantshift.server"
 _TABLESPACES_QUERY = """
 SELECT location,
@@ -139,18 +143,26 @@ class WalReader:
             ((_, timeline, lsn, _),) = await session.fetch_rows("IDENTIFY_SYSTEM")
         return timeline, lsn
 
+    async def read_history(self, sql_address: str) -> str:
+        """Return the history file of the primary at `sql_address`."""
+        async with self._open_session(sql_address) as session:
+            return await session.fetch_value(_HISTORY_QUERY) or ""
+
+    async def has_removed_wal(self, sql_address: str, lsn: int) -> bool:
+        """Return whether the primary at `sql_address` no longer has the WAL that follows `lsn`."""
+        async with self._open_session(sql_address) as session:
+            query = _IS_SEGMENT_REMOVED_QUERY.format(lsn=format_lsn(lsn + 1))
+            return bool(await session.fetch_value(query))
+
     async def can_stream_from(self, sql_address: str, own: WalState, timeline: int) -> bool:
         """Return whether the primary, which is on `timeline`, has the WAL that follows `own`."""
-        async with self._open_session(sql_address) as session:
-            if own.timeline > timeline:
+        if own.timeline > timeline:
+            return False
+        if own.timeline < timeline:
+            fork_lsns = parse_history(await self.read_history(sql_address))
+            if own.replay_lsn > fork_lsns.get(own.timeline, 0):
                 return False
-            if own.timeline < timeline:
-                query = f"SELECT pg_read_file('pg_wal/{timeline:08X}.history')"
-                history = parse_history(await session.fetch_value(query))
-                if own.replay_lsn > history.get(own.timeline, 0):
-                    return False
-            query = _IS_SEGMENT_REMOVED_QUERY.format(lsn=format_lsn(own.replay_lsn + 1))
-            return not await session.fetch_value(query)
+        return not await self.has_removed_wal(sql_address, own.replay_lsn)
 
     async def has_missed_password_change(self, primary_address: str) -> bool:
         """Return whether the primary accepts the stored password, but this instance does not."""

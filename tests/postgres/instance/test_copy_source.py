@@ -5,38 +5,43 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.postgres.instance.data_preparation import DataPreparation
+from tenantshift.postgres.instance.installation_store import InstallationStore
 from tenantshift.postgres.instance.settings import (
-    CopySource,
+    CloneSource,
     Installation,
     InstanceAddress,
     InstanceStatus,
     WalState,
 )
-from tenantshift.postgres.instance.supervisor import Supervisor
 
 PEER = InstanceAddress("peer", "peer:1", "peer:2")
-STORED_SOURCE = CopySource("source:2", (2, 300))
+STORED_SOURCE = CloneSource("source:2", (2, 300))
 
 
 async def prepare_data(directory, timeline, ended_incarnation):
-    supervisor = Supervisor(Mock(instances=(), major_version=None), Mock(), Mock(path=directory))
+    settings, files = Mock(instances=(), major_version=None), DataFiles(directory)
     wal = WalState(
         is_primary=True, is_verified=True, timeline=timeline, flush_lsn=400, replay_lsn=400
     )
     status = InstanceStatus(Installation(ended_incarnation, None), 1, wal)
-    supervisor._probe_peers = AsyncMock(return_value={PEER: status})
-    assert await supervisor._prepare_data(may_rejoin=False) == status.system_identifier
+    probe_peers = AsyncMock(return_value={PEER: status})
+    store = InstallationStore(settings, files, probe_peers)
+    preparation = DataPreparation(
+        settings, Mock(), files, store, Mock(), probe_peers, Mock(), Mock()
+    )
+    assert await preparation.prepare_data(needs_clone=False) == status.system_identifier
 
 
 @pytest.mark.parametrize(
     ("timeline", "ended_incarnation", "expected_source"),
     [
         pytest.param(1, 0, STORED_SOURCE, id="superseded"),
-        pytest.param(3, 0, CopySource(PEER.sql_address, (3, 400)), id="promoted"),
-        pytest.param(1, 1, CopySource(PEER.sql_address, (1, 400)), id="rebuilt"),
+        pytest.param(3, 0, STORED_SOURCE, id="promoted"),
+        pytest.param(1, 1, CloneSource(PEER.sql_address, (1, 400)), id="rebuilt"),
     ],
 )
-async def test_only_a_rebuild_lowers_the_stored_position(
+async def test_only_a_rebuild_changes_the_stored_position(
     tmp_path, timeline, ended_incarnation, expected_source
 ):
     files = DataFiles(tmp_path)
@@ -52,4 +57,4 @@ async def test_damaged_file_is_replaced(tmp_path):
 
     await prepare_data(tmp_path, 1, 0)
 
-    assert DataFiles(tmp_path).read_copy_source() == CopySource(PEER.sql_address, (1, 400))
+    assert DataFiles(tmp_path).read_copy_source() == CloneSource(PEER.sql_address, (1, 400))

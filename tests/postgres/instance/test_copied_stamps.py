@@ -36,7 +36,8 @@ def create_guard(files, peers):
     settings = Mock(instances=[SOURCE, Mock()], list_peers=lambda: [SOURCE])
     programs = find_server_directory(MAJOR_VERSION)
     stamps = TablespaceStamps(files, "owner")
-    return DataGuard(settings, files, Mock(), AsyncMock(return_value=peers), programs, stamps)
+    wal_reader = Mock(read_history=AsyncMock(return_value=""))
+    return DataGuard(settings, files, wal_reader, AsyncMock(return_value=peers), programs, stamps)
 
 
 @pytest.mark.parametrize("is_shared", [False, True])
@@ -53,6 +54,7 @@ async def test_copied_stamp_is_removed_at_the_first_start(files, is_source_reach
     peers = {SOURCE: status}
     assert await create_guard(files, peers).check_rewind("host=127.0.0.1 port=2", lambda: False)
     stamp.touch()
+    files.backup_label.touch()
 
     assert await create_guard(files, peers if is_source_reachable else {}).check_start()
 

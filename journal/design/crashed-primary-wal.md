@@ -1,0 +1,91 @@
+# A crashed primary contributes its WAL, never unchecked pages
+
+## The problem
+
+A crashed primary's WAL ends at an invalid record. A power loss may have torn that record, and then the disk is intact. Or the disk is damaged, and
+then the data files can have changes from records that are gone. Both look the same. Six fixes tried to tell them apart by a flush position that the supervisor
+stored twice a second ([pgfault-13](../bugs/instance/pgfault-13-damaged-wal.md), [audit-1](../bugs/instance/audit-1-torn-wal-write.md), torn-1 to torn-3, synced-2).
+Each wrong guess was a fault: a torn write that passed for damage lost commits (L13), and damage that passed for a torn write exposed uncommitted changes (L11).
+
+### The outage of 180 s
+
+`test_torn_write_after_a_page_aligned_flush_loses_no_commit` once ended with a tenant that accepted no connection. It did so again in one of three
+parallel runs of the old code. The logs show L13 itself, and no second bug. The primary logged `may_be_torn: false`, counted as the bad disk, and the lagging standby was
+promoted. In the other runs only the test's row was lost, and the assertion failed. In this one, the lost WAL also had a step of the ledger's position that an
+orchestrator had seen, so the agent refused to serve: "its log ends at position 1000001:13, but 1000001:14 was committed". That refusal is right.
+
+## The decision
+
+The valid prefix of the WAL is evidence in both cases, and the data files are evidence in neither.
+
+1. A crashed primary does not start. It reports the range of its valid WAL, and is an unverified witness for a candidate that has as much.
+2. The candidate copies what it lacks from that range, and replays it on its own pages. A standby's pages never pass its minimum recovery point.
+3. The crashed primary rejoins by a rewind, always, and only if its WAL reaches the fork and no page's LSN is after its WAL. Otherwise it is cloned.
+4. It starts on its own files only if no other instance can replay its WAL, and then after the page check.
+5. A clone keeps the old directory until it is complete, unless two other instances are in sync. So a diverged instance no longer has to wait for a follower (L12, O26).
+
+A standby whose tablespace fails its stamp reports its WAL in the same way, so a false alarm does not use up the one bad disk.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Store the flush position more often | No interval closes the window. |
+| Check the pages, then start the crashed primary as any standby | This was the first plan, and changes the least. But some changes have no LSN: a commit bit in `pg_xact`, a truncation by `VACUUM`, a dropped table's file. `test_change_whose_wal_is_zeroed_is_undone[file]` has no newer page. |
+| Clone every crashed primary | It is exact, but writes all data after each crash, and needs the space twice on a server of two. |
+| Start it closed, and let the standbys stream from it | It serves no connection while a transaction has over 64 subtransactions, and Patroni would make it follow the next primary without a rewind. |
+| Read only recently modified files | A power loss can keep a page without its file's modification time. |
+
+The page check and the rewind complete each other. The rewind copies every file that is no main fork, restores sizes and missing files, and copies the pages that the WAL
+names. The check finds the pages that only lost WAL names. A hint bit has no LSN either, but with `wal_log_hints` its page has a new LSN or a full-page image since the last checkpoint.
+`pg_rewind` does nothing if the WAL ends exactly at the fork, so crash recovery first appends a checkpoint. A marker inside the data directory keeps the earlier
+end of the WAL, and forbids a start until the rewind has deleted it.
+
+pgfault-13 had rejected the page check, because an index build writes pages before their WAL. That false alarm now costs a clone, and no evidence.
+
+**What remains in case 4.** No other instance is in sync then: each is empty, on another timeline, or behind the retained WAL. Damage to the primary is a second bad
+disk, and the result is that of a single PostgreSQL instance, less what the page check finds.
+
+## The model
+
+`tests/model/postgres_promotion.py` was written before the code, and calls the functions of `promotion.py`. It has writes, checkpoints that remove WAL, crashes,
+torn records, power losses, a superseded primary that still runs, and one empty, old or damaged disk. Every subset of the instances may answer. In each state it checks that no commit is lost, that no
+instance runs with a change that no WAL has, and that steps without a fault can bring all instances in sync. Removing any of its 11 rules gives a counterexample.
+
+| Instances | Faults and writes | States | Time on one core |
+|---|---|---|---|
+| 2 | 4 | 162,946 | 7 s |
+| 3 | 3 | 106,995 | 19 s |
+| 3 | 4 | 3,786,120 | 285 s |
+
+It found four outages in the draft. The last two were also in the released rule.
+
+- A superseded primary that still ran counted as a verified witness, so the crashed primary of the later timeline never started.
+- An instance that was being cloned was a witness only for its source, if the source's WAL had become shorter. That source is no longer a candidate.
+- A rewinding instance stored the primary's current position, which the follower might never reach. It now stores a bound on what it had confirmed itself.
+- A restart during the clone raised that stored position again.
+
+One counterexample was the model's own error: it let a witness reconnect to a primary that had lost the leader lock.
+
+**Two instances.** The model also shows that a rewind overwrites the second copy: if the new primary loses its disk during `pg_rewind`, neither instance has the data.
+That was so before. A clone beside the data would close it, but each failover would then stop commits for a whole copy, and need twice the space.
+It is a known issue, with an expected failure in the model.
+
+## Tablespaces (L5)
+
+The stamp's record now names the checkpoint that was complete before the stamp was written, and a start needs that to be the last one. The supervisor polls
+`pg_control` every 20 ms, so an intact disk looks old only after a crash in that time. It keeps each directory open, which shows that the disk under a running
+supervisor is still the same. Without that, the shutdown checkpoint of each switchover would have caused a clone.
+
+Replaying from the stamp's older checkpoint would make false alarms free. It was rejected because it needs an edited `pg_control`, with an older minimum recovery point.
+
+## Forced promotions
+
+An instance that returns must know whether the promotion that left out its WAL was forced. The primary's memory forgets that at a restart, and etcd can be lost.
+So the candidate adds a comment to its history file, which PostgreSQL copies into the history of every later timeline.
+
+## A rewound primary that never rejoined
+
+Recovery after `pg_rewind` begins at the common checkpoint's redo position, which can be in a segment that both instances have removed. The postmaster then waits without
+end, and the supervisor counted only starts that failed. It now finds the end of the WAL that recovery can read, and clones the instance if the primary lacks that segment too.
+A timeout alone would also have cloned a standby with a long recovery.

@@ -1,0 +1,114 @@
+"""Answers the requests for an instance's status, health and unchecked WAL."""
+
+import asyncio
+import contextlib
+
+from tenantshift.postgres.instance.admission import AdmissionFile
+from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.postgres.instance.data_guard import DataGuard
+from tenantshift.postgres.instance.disk_watchdog import DiskProbe
+from tenantshift.postgres.instance.installation_store import InstallationStore
+from tenantshift.postgres.instance.peers import PeerClient
+from tenantshift.postgres.instance.settings import InstanceStatus, ProbeInstance, ReadUncheckedWal
+from tenantshift.postgres.instance.tablespaces import identify_directory
+from tenantshift.postgres.instance.wal_reader import WalReader
+from tenantshift.protocol.errors import UnavailableError
+
+
+class StatusReader:
+    def __init__(
+        self,
+        files: DataFiles,
+        installations: InstallationStore,
+        peers: PeerClient,
+        wal_reader: WalReader,
+        admission: AdmissionFile,
+        disk_probe: DiskProbe,
+    ) -> None:
+        self.guard: DataGuard | None = None
+        """The guard of the running Patroni, or None before its start and on a single instance."""
+        self.problem: str | None = "PostgreSQL has not started"
+        self._files = files
+        self._installations = installations
+        self._peers = peers
+        self._wal_reader = wal_reader
+        self._admission = admission
+        self._disk_probe = disk_probe
+        self._repair_problem: str | None = None
+
+    def report_repair(self, problem: str) -> None:
+        """Report what a clone is for, or why it cannot begin, until the instance is ready."""
+        self.problem = self._repair_problem = problem
+
+    async def report_status(self, request: ProbeInstance) -> InstanceStatus:
+        if request.sender:
+            self._peers.replacements.add_address(request.sender)
+        return await self.read_status()
+
+    async def report_wal(self, request: ReadUncheckedWal) -> bytes:
+        """The value is checked after the read too, because a rewind may have begun meanwhile."""
+        wal, guard = request.wal, self.guard
+        if guard and guard.unchecked_wal == wal and wal.start_lsn <= request.lsn < wal.end_lsn:
+            wal_files = await guard.open_wal_files()
+            with contextlib.suppress(FileNotFoundError):
+                data = await asyncio.to_thread(wal_files.read_bytes, wal, request.lsn)
+                if data and self.guard is guard and guard.unchecked_wal == wal:
+                    return data
+        raise UnavailableError(f"this instance does not have lsn={request.lsn} of {wal}")
+
+    async def read_status(self) -> InstanceStatus:
+        """Also admit the clients of a standby that has caught up."""
+        files, installation = self._files, self._installations.current
+        system_identifier = files.read_system_identifier()
+        wal = await self._wal_reader.read_state() if system_identifier else None
+        if wal and wal.is_verified:
+            self._peers.announces_address = False
+            if wal.is_streaming:
+                await self._admission.admit_clients()
+        status = InstanceStatus(
+            installation,
+            system_identifier,
+            wal,
+            self._may_be_primary(),
+            self._is_damaged(),
+            copy_source=None if system_identifier else files.read_copy_source(),
+            is_only_copy=files.only_copy_marker.exists(),
+            has_previous_data=files.previous_pgdata.exists(),
+            has_unlogged_data=files.unlogged.are_current(wal),
+            tablespace_identities=self._identify_tablespaces(),
+            unchecked_wal=self.guard.unchecked_wal if self.guard else None,
+            has_responsive_disk=self._disk_probe.is_responsive,
+        )
+        if status.is_ready:
+            self.problem = self._repair_problem = None
+        else:
+            self.problem = self._describe_problem(status)
+        return status
+
+    def _describe_problem(self, status: InstanceStatus) -> str:
+        if problem := (self.guard and self.guard.tablespace_problem) or self._repair_problem:
+            return problem
+        if status.wal:
+            return "this standby has not caught up"
+        if status.is_damaged:
+            return (
+                "it crashed as the primary, and needs another primary to check its data against. "
+                "Next: start the absent instances, even empty"
+            )
+        return "PostgreSQL does not accept connections. Next: if that lasts, read its log"
+
+    def _may_be_primary(self) -> bool:
+        is_running, is_standby = (
+            (self._files.pgdata / name).exists() for name in ("postmaster.pid", "standby.signal")
+        )
+        return is_running and not is_standby
+
+    def _identify_tablespaces(self) -> frozenset[str]:
+        with contextlib.suppress(FileNotFoundError):  # One is being dropped.
+            return frozenset(map(identify_directory, self._files.tablespaces.list_directories()))
+        return frozenset()
+
+    def _is_damaged(self) -> bool:
+        if self._files.read_system_identifier():
+            return self.guard is not None and self.guard.is_damaged
+        return not self._files.is_empty and not self._files.is_incomplete
