@@ -62,6 +62,8 @@
 - [Names, roles and type OIDs across a move](postgres-access.md)
 - [One stateless check of who can read a tenant](connect-boundary.md)
 - [Differences between two servers' environments](postgres-environment.md)
+- [Upgrades that succeed and then break the application](upgrade-incompatibilities.md)
+- [Verifying indexes on functions](index-verification.md)
 - [The speed of the PostgreSQL row copy](postgres-copy-speed.md)
 - [The speed of a PostgreSQL drain](postgres-drain-speed.md)
 - [The write pause and the CPU time of a PostgreSQL move](postgres-move-cost.md)

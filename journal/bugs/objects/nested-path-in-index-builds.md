@@ -11,3 +11,5 @@ That also overrode the path which a function would have inherited from its calle
 function with another path.
 
 **Test.** `test_nested_function_keeps_the_path_of_its_caller` in tests/postgres/objects/test_index_settings.py.
+
+**Outcome.** A table's constraint no longer makes a build lend the path, and [an index that needs both paths](../../design/index-verification.md) is refused.

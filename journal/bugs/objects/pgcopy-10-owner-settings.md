@@ -25,3 +25,5 @@ A server-wide value that differs on the target changes the function's result the
 
 **Test.** In tests/postgres/objects: test_index_settings.py, and `test_late_row_gets_its_index_entry` and
 `test_index_that_reads_a_setting_by_name_keeps_its_entries` in test_ordinary_schemas.py.
+
+**Outcome.** A [call graph](../../design/index-verification.md) now follows views and operators, and an index that computes a setting's name or a statement is refused.

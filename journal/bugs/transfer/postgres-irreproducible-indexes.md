@@ -25,3 +25,5 @@ index's entries. All methods cover only rows of the first snapshot whose key is 
 move continues.
 
 **Test.** `tests/postgres/objects/test_stored_differences.py`.
+
+**Outcome.** The check now [covers every copied row and fails closed](../../design/index-verification.md). Additional GIN entries remain undetected.

@@ -322,6 +322,7 @@ class ServerFacts(Struct, frozen=True):
     stored_password_roles: set[str]  # Their hashes match the passwords that the agent stores.
     features: list[str]  # such as "extension citext 1.6"
     session_defaults: dict[str, str]  # server-wide settings that change what queries return
+    collation_versions: dict[str, str]  # by library, such as "ICU"
 
 
 class ConfirmStandbys(ServerRequest[None], frozen=True):

@@ -70,10 +70,24 @@ def test_other_order_of_ascii_text_is_refused_until_accepted(servers):
     pair.assert_move_succeeds("dump")
 
 
-def test_collation_that_only_a_function_body_names_is_compared(servers):
-    body = """SELECT $1 < $2 COLLATE "de-AT-x-icu" """
-    script = f"CREATE FUNCTION precedes(text, text) RETURNS bool LANGUAGE sql AS '{body}'"
+@pytest.mark.parametrize(
+    "script",
+    [
+        """CREATE FUNCTION precedes(text, text) RETURNS bool LANGUAGE sql
+            AS 'SELECT $1 < $2 COLLATE "de-AT-x-icu"'""",
+        """CREATE VIEW used_collation AS SELECT '' COLLATE "de-AT-x-icu" AS name""",
+    ],
+    ids=["function", "view"],
+)
+def test_collation_that_no_column_has_is_compared(servers, script):
     create_pair(servers, script).assert_move_is_refused("dump", "collation:de-AT-x-icu")
+
+
+def test_doctor_warns_of_another_icu_version(servers):
+    query = "SELECT collversion FROM pg_collation WHERE collname = 'und-x-icu'"
+    is_different = fetch_rows(servers, SOURCE, query) != fetch_rows(servers, TARGET, query)
+    report = servers.cluster.run_command("doctor", "--server", TARGET).stdout
+    assert ("its ICU collations have version" in report) == is_different
 
 
 @pytest.mark.parametrize("strategy", ["dump", "stream"])

@@ -131,6 +131,11 @@ REJECTED_SCHEMAS = {
         CREATE TABLE invitation (email text REFERENCES login)""",
         "invitation_email_fkey",
     ),
+    "nulls_not_distinct_key": (
+        """CREATE TABLE item (id int); CREATE UNIQUE INDEX item_key ON item (id) NULLS NOT DISTINCT;
+        ALTER TABLE item ADD PRIMARY KEY USING INDEX item_key""",
+        "item_key",
+    ),
     "removed_view_column": (
         "CREATE VIEW counts AS SELECT checkpoints_timed FROM pg_stat_bgwriter",
         "checkpoints_timed",

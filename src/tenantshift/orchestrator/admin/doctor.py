@@ -78,6 +78,7 @@ async def diagnose_region(core: OrchestratorCore, selected_server: str | None) -
     findings += _compare_roles(facts)
     findings += (item for source in sources for item in _compare_access(source, facts))
     findings += _compare_session_defaults(facts)
+    findings += _compare_collation_versions(facts)
     if servers:
         findings += [("gateway", finding) for finding in await diagnose_gateways(core)]
     return [
@@ -195,6 +196,20 @@ def _compare_access(source: str, facts: Mapping[str, ServerFacts]) -> Iterator[t
     for (server, conflict), subjects in databases.items():
         problem = f"{_join_subjects(subjects)} of {source} cannot move here, because"
         yield server, Finding("error", f"{problem} {conflict.problem}", conflict.fix)
+
+
+def _compare_collation_versions(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Finding]]:
+    """A move compares only the collations that the database itself names."""
+    first_server = min(facts, default="")
+    for server, target in facts.items():
+        for library, expected in facts[first_server].collation_versions.items():
+            if (actual := target.collation_versions.get(library, expected)) != expected:
+                problem = (
+                    f"its {library} collations have version {actual}, and those of {first_server} "
+                    f"{expected}, so a query with its own COLLATE clause can sort differently"
+                )
+                fix = "name that collation in a view of each tenant, which makes moves compare it"
+                yield server, Finding("warning", problem, fix)
 
 
 def _compare_session_defaults(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Finding]]:

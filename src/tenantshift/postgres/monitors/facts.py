@@ -33,6 +33,12 @@ FROM pg_settings s WHERE name IN (
     'lc_monetary', 'lc_numeric', 'lc_time', 'default_transaction_isolation',
     'standard_conforming_strings', 'bytea_output')
 """
+_COLLATION_VERSIONS_QUERY = """
+SELECT library, version FROM (
+    SELECT DISTINCT ON (1) CASE collprovider WHEN 'i' THEN 'ICU' ELSE 'libc' END, oid
+    FROM pg_collation WHERE collname = 'und-x-icu' OR collprovider = 'c' AND collversion IS NOT NULL
+) collations(library, id), pg_collation_actual_version(id) version WHERE version IS NOT NULL
+"""
 _ASYNCHRONOUS_REPLICATION_QUERY = """
 SELECT bool_and(sync_state = 'async') FROM pg_stat_replication JOIN pg_stat_activity USING (pid)
 WHERE datid IS NULL AND replay_lsn IS NOT NULL
@@ -64,6 +70,7 @@ async def collect_facts(
         ),
         features=await read_features(server),
         session_defaults=dict(await server.fetch_rows(_SESSION_DEFAULTS_QUERY)),
+        collation_versions=dict(await server.fetch_rows(_COLLATION_VERSIONS_QUERY)),
     )
     await _check_programs(driver, facts)
     await _check_replication(connection_parameters, facts)

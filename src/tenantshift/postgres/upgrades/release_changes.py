@@ -91,6 +91,10 @@ WHERE (pubupdate OR pubdelete) AND published.attrs IS NULL AND relkind = 'r'
             AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END))
 ORDER BY 1, 2, 3
 """
+# A newer pg_dump omits the clause, so a trial restore would succeed.
+_NULLS_NOT_DISTINCT_KEYS_QUERY = """
+SELECT indexrelid::regclass::text FROM pg_index WHERE indisprimary AND indnullsnotdistinct
+"""
 _GENERATED_COLUMN_PUBLICATIONS_QUERY = """
 SELECT quote_ident(pubname) FROM pg_publication p WHERE to_jsonb(p) ->> 'pubgencols' = 's'
 """
@@ -112,6 +116,10 @@ async def plan_release_changes(
     versions = range(session.major_version + 1, target_version + 1)
     statements: list[str] = []
     differences = list(_find_code_changes(texts, versions))
+    if 16 in versions:
+        for (name,) in await session.fetch_rows(_NULLS_NOT_DISTINCT_KEYS_QUERY):
+            problem = f"primary key {name} has NULLS NOT DISTINCT, which the target rejects"
+            differences.append(Difference(None, problem, "create it again without that clause"))
     if target_version < 18:
         for (name,) in await session.fetch_rows(_GENERATED_COLUMN_PUBLICATIONS_QUERY):
             problem = f"publication {name} sends generated columns, which the target cannot"
