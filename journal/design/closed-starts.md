@@ -59,6 +59,8 @@ The first was run on 15, 17 and 18, and the second on 17 and 18. The others were
   was already connected confirmed a commit in the test. So the command also ends the postmaster's WAL senders. The clients' gate stays open, because no commit
   is confirmed without a standby. An agent that opens a standby tests for `standby.signal` after its append, because PostgreSQL
   removes that file before it runs the command.
+- **A standby's replication opens as soon as it is compared.** Patroni reads a running standby's timeline through a local replication
+  connection before it rewinds it. Opening it only from a serving agent would deadlock a synchronous server of two instances.
 - **A conversion hook** may wait for standbys to clone its new primary. So the agent opens a sealed server during the hook.
 
 ## A backend's crash

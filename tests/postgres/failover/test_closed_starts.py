@@ -18,6 +18,7 @@ from tenantshift.verification.polling import wait_until
 from tests.postgres.cutover.test_database_closure import execute_statement, open_session
 from tests.postgres.cutover.test_direct_clients import copy_disk, restore_disk
 from tests.postgres.failover.test_external_standbys import kill_agents, make_rules_read_only
+from tests.postgres.failover.test_restarted_primaries import start_agents
 from tests.postgres.support.connections import wait_for_problem
 from tests.postgres.support.external_server import add_external_server, run_external_server
 
@@ -196,6 +197,23 @@ def test_restarts_heal_and_later_rules_are_gated(create_cluster):
         wait_until(lambda: all(probe_logins(item) == OPEN for item in instances), "both open")
         prepend_rule(standby, NAMED_RULE)
         wait_for_problem(cluster, f"{standby.address} would admit connections")
+
+
+def test_standby_admits_replication_before_the_primary_can_commit(create_cluster):
+    """Patroni reads a standby's timeline that way, and only then rewinds a diverged one."""
+    with run_external_server() as instances:
+        primary, standby = instances
+        execute_statement(primary, "CREATE DATABASE acme")
+        primary.change_setting("synchronous_standby_names", "*")
+        cluster = add_external_server(create_cluster, instances)
+        kill_agents(cluster)
+        standby.change_setting("primary_conninfo", "")
+        standby.crash()
+        standby.start()
+
+        start_agents(cluster)
+
+        wait_until(lambda: probe_logins(standby) == (False, False, True), "only replication opens")
 
 
 def test_hook_can_clone_a_new_primary_that_has_the_old_rules(create_cluster, instance):

@@ -201,6 +201,9 @@ class PrimaryCheck:
                 result = _StandbyResult(state, name)
                 if self._is_accepted or state is ComparisonResult.CURRENT:
                     await remove_replication_blocks(standby)
+                    # The primary may commit nothing until Patroni has rewound this standby.
+                    gate = await StartGate.load(standby)
+                    await gate.open(Audience.REPLICATION, requires_standby=True)
                 elif state is not ComparisonResult.UNKNOWN:
                     await self.block_replication()
         except SqlError as error:
