@@ -9,6 +9,7 @@ from tenantshift.gateway.data.connection import LARGE_READ_BYTES, MAX_BUFFER_BYT
 from tenantshift.gateway.data.errors import FatalError, ProtocolError, SqlState
 from tenantshift.gateway.data.messages import (
     BACKEND_KEY,
+    BIND_COMPLETE,
     CLOSE,
     CLOSE_COMPLETE,
     COMMAND_COMPLETE,
@@ -54,6 +55,7 @@ BARRIER = build_message(CLOSE, b"Ptenantshift barrier\0") + build_message(SYNC)
 _INSPECTED_KINDS = frozenset(
     (READY_FOR_QUERY, COMMAND_COMPLETE, ROW_DESCRIPTION, PARAMETER_DESCRIPTION, PARAMETER_STATUS)
 )
+_OPAQUE_KINDS = frozenset((DATA_ROW, COPY_DATA, BIND_COMPLETE))
 _RESULT_DESCRIPTION_KINDS = frozenset((ROW_DESCRIPTION, NO_DATA))
 _COMPLETION_KINDS = frozenset((PARSE_COMPLETE, CLOSE_COMPLETE))
 _ABANDONED_WAIT_FIELD = b"\0RSyncRepWaitForLSN\0"  # The routine's name is never translated.
@@ -231,7 +233,7 @@ class Backend(Connection):
             while offset <= last_header_offset:
                 kind, length = unpack_header(data, offset)
                 end = offset + length + 1
-                if kind == DATA_ROW or kind == COPY_DATA:  # noqa: SIM109 (it is faster)
+                if kind in _OPAQUE_KINDS:
                     offset = end
                     continue
                 is_short_notice = kind == NOTICE_RESPONSE and length <= MAX_SMALL_MESSAGE_BYTES

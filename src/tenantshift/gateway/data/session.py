@@ -297,8 +297,9 @@ class Session(Connection):
                         start = end
                     offset = end
                     continue
-                if statements:
-                    self._inspect_statement(kind, data, offset, end)
+                if statements and kind in statements.inspected_kinds:
+                    if (oids := self.relation_oids) and oids.former_oids and kind in (QUERY, PARSE):
+                        oids.inspect_statement(data[offset:end])
                     batch_index = backend.sent_batch_count
                     prefix = statements.inspect_request(kind, data, offset, end, batch_index)
                     if is_held := prefix is None:
@@ -323,7 +324,8 @@ class Session(Connection):
             self.update_reading()
         self._stalled_since = None if is_held or offset == size else get_boot_time()
         if backend := self.backend:
-            backend.unsent_bytes = max(offset - size, 0)
+            if offset > size:
+                backend.unsent_bytes = offset - size
             if parts or data:
                 backend.send_bytes(b"".join((*parts, data[start:])) if parts else data)
             if statements and backend.sent_batch_count == backend.finished_batch_count:
@@ -332,10 +334,6 @@ class Session(Connection):
             self.end_with_error(failure)
         elif is_terminated:
             self.close()
-
-    def _inspect_statement(self, kind: int, data: bytes, offset: int, end: int) -> None:
-        if self.relation_oids and self.relation_oids.former_oids and kind in (QUERY, PARSE):
-            self.relation_oids.inspect_statement(data[offset:end])
 
     def _admit_request(self, kind: int) -> bool:
         """Return whether a message outside a batch may be sent now, and attach a backend if so."""

@@ -29,6 +29,7 @@ MAX_UNANSWERED_COUNT = 100_000
 """Maximum number of Parse, Describe and Close messages whose replies are outstanding."""
 
 _ENTRY_OVERHEAD_BYTES = 200
+_DEFINING_KINDS = frozenset((QUERY, PARSE, DESCRIBE, CLOSE))
 _STATEMENT_TYPE = ord("S")
 _find_names_and_types = re.compile(rb"([^\0]*)\0.{6}(.{10}).{2}", re.DOTALL).findall
 _match_deallocation = re.compile(
@@ -36,13 +37,12 @@ _match_deallocation = re.compile(
 ).match
 
 
-class _Request(NamedTuple):
-    """A Parse or Close message whose reply is outstanding."""
+_Request = tuple[int, bytes | None, bytes, bool]
+"""A Parse or Close message whose reply is outstanding. A named tuple would cost 0.4 µs more.
 
-    batch_index: int
-    name: bytes | None  # None if the message changes no statement
-    definition: bytes  # the Parse message to record; empty if the name is to be forgotten
-    is_injected: bool
+Its fields are the batch index; the name, or None if no statement changes; the Parse message to
+record, or nothing if the name is to be forgotten; and whether the gateway has injected it.
+"""
 
 
 class _Description(NamedTuple):
@@ -69,6 +69,8 @@ class StatementRegistry:
         self.descriptions: deque[_Description] = deque()
         self.described: _Description | None = None
         """The Describe whose RowDescription or NoData is the next reply."""
+        self.inspected_kinds = _DEFINING_KINDS
+        """The types of the requests that `inspect_request` must see."""
         self.suffix = b""
         """The messages to send after the inspected one. The sender clears this."""
         self.is_complete = True
@@ -82,6 +84,8 @@ class StatementRegistry:
 
     def mark_backend_changed(self) -> None:
         self._missing_names = set(self._definitions)
+        if self._missing_names:
+            self.inspected_kinds = _DEFINING_KINDS | {BIND}
 
     def forget_statements(self) -> None:
         """Apply `DEALLOCATE ALL` or `DISCARD ALL`."""
@@ -100,6 +104,7 @@ class StatementRegistry:
             if self._missing_names:
                 start += len(read_string(data, start, end)) + 1
                 return self._replay_statement(_read_name(data, start, end), batch_index)
+            self.inspected_kinds = _DEFINING_KINDS
         elif kind == PARSE:
             name = _read_name(data, start, end)
             # The server must refuse a duplicate name.
@@ -118,7 +123,7 @@ class StatementRegistry:
             is_missing = subject is not None and subject in self._missing_names
             if is_missing and self._changes.setdefault(subject or b"", batch_index) != batch_index:
                 return None
-            self._add_request(_Request(batch_index, subject, b"", False))
+            self._add_request((batch_index, subject, b"", False))
         return b""
 
     def complete_request(self) -> bool:
@@ -166,22 +171,23 @@ class StatementRegistry:
         self.described = None
         while self.descriptions and self.descriptions[0].batch_index < finished_batch_count:
             self.descriptions.popleft()
-        while self.requests and self.requests[0].batch_index < finished_batch_count:
+        while self.requests and self.requests[0][0] < finished_batch_count:
             _, name, definition, is_injected = self._pop_request()
             self._byte_count -= _get_cost(definition)
             if name == b"" and not is_injected:  # A failed Parse destroys the unnamed statement.
                 self._forget_statement(name)
 
     def _pop_request(self) -> _Request:
-        request = self.requests.popleft()
-        if request.name is not None and self._changes.get(request.name) == request.batch_index:
-            del self._changes[request.name]
+        batch_index, name, _, _ = request = self.requests.popleft()
+        if self._changes and name is not None and self._changes.get(name) == batch_index:
+            del self._changes[name]
         return request
 
     def _forget_statement(self, name: bytes) -> None:
-        self._byte_count -= _get_cost(self._definitions.pop(name, b""))
-        self._result_hashes.pop(name, None)
-        self._missing_names.discard(name)
+        if definition := self._definitions.pop(name, None):
+            self._byte_count -= _get_cost(definition)
+            self._result_hashes.pop(name, None)
+            self._missing_names.discard(name)
 
     def _check_unanswered_count(self) -> None:
         if len(self.requests) + len(self.descriptions) >= MAX_UNANSWERED_COUNT:
@@ -207,7 +213,7 @@ class StatementRegistry:
             self._byte_count += cost
         else:
             definition, self.is_complete = b"", self.is_complete and not name
-        self._add_request(_Request(batch_index, name, definition, False))
+        self._add_request((batch_index, name, definition, False))
         if name and definition:  # pgjdbc describes only a portal, and relies on that later.
             self.suffix = self._inject_describe(name, batch_index, is_replay=False)
 
@@ -217,7 +223,7 @@ class StatementRegistry:
         if name in self._changes:
             return b"" if self._changes[name] == batch_index else None
         self._changes[name] = batch_index
-        self._add_request(_Request(batch_index, name, b"", True))
+        self._add_request((batch_index, name, b"", True))
         if name not in self._result_hashes:
             return self._definitions[name]
         return self._definitions[name] + self._inject_describe(name, batch_index, is_replay=True)
@@ -235,5 +241,5 @@ class StatementRegistry:
         self._forget_statement(name)
         if not needs_placeholder:
             return b""
-        self._add_request(_Request(batch_index, None, b"", True))
+        self._add_request((batch_index, None, b"", True))
         return build_message(PARSE, name + b"\0\0\0\0")
