@@ -91,6 +91,7 @@ class Backend(Connection):
         self.unsent_bytes = 0  # of a request that is being streamed
         self.status = STATUS_IDLE
         self.is_copy_in = False
+        self.ended_copy_count = 0  # that the client has ended before their CopyInResponse
         self.is_count_uncertain = False
         """Whether a Sync is unanswered that the server may have ignored during a COPY."""
         self.awaited_barrier_kind = 0  # the type of the next reply to `BARRIER`, if it was sent
@@ -281,7 +282,9 @@ class Backend(Connection):
             if is_barrier:
                 self.finished_batch_count, self.awaited_barrier_kind = self.sent_batch_count, 0
             if self.finished_batch_count == self.sent_batch_count:
-                self.is_count_uncertain = False
+                self.is_count_uncertain = self.is_copy_in = False
+                if not self.is_batch_open:
+                    self.ended_copy_count = 0
             if statements and (
                 statements.requests or statements.descriptions or statements.described
             ):
@@ -304,6 +307,8 @@ class Backend(Connection):
             name, value = parse_parameter_status(data[offset + HEADER_BYTES : end])
             self.parameters[name] = value
             session.parameters.record_change(name, value)
+        elif kind == COPY_IN_RESPONSE and self.ended_copy_count:
+            self.ended_copy_count -= 1
         elif kind == COPY_IN_RESPONSE:
             self.is_copy_in, self.is_count_uncertain = True, self.last_request_kind == SYNC
         elif kind == ERROR_RESPONSE:

@@ -315,6 +315,8 @@ class Session(Connection):
                     backend.is_batch_open, backend.last_request_kind = False, kind
                 elif kind != FLUSH and kind not in _COPY_KINDS:
                     backend.is_batch_open, backend.last_request_kind = True, kind
+                elif backend.is_batch_open and kind in (COPY_DONE, COPY_FAIL):
+                    backend.ended_copy_count += 1
                 offset = end
         except FatalError as error:  # The earlier messages are sent, so the stream stays aligned.
             failure = error
@@ -331,7 +333,7 @@ class Session(Connection):
             if statements and backend.sent_batch_count == backend.finished_batch_count:
                 self._release_idle_backend(backend)
         if failure:
-            self.end_with_error(failure)
+            self.end_with_error(failure, is_backend_reusable=False)
         elif is_terminated:
             self.close()
 

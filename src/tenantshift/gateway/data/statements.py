@@ -114,6 +114,8 @@ class StatementRegistry:
             self._add_parse(name, data[offset:end] if end <= len(data) else b"", batch_index)
             return prefix
         elif kind == QUERY:
+            if b"" in self._definitions:  # A Query destroys the unnamed statement.
+                self._forget_statement(b"")
             return self._inspect_text(data, start, end, batch_index)
         elif kind in (DESCRIBE, CLOSE):
             is_statement = start < end and data[start] == _STATEMENT_TYPE

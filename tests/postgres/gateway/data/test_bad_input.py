@@ -23,6 +23,7 @@ from tests.postgres.support.data_plane import (
     build_execution,
     build_parse,
     build_request,
+    build_statement,
 )
 
 FUZZ_SETTINGS = settings(
@@ -162,7 +163,11 @@ def test_fuzzed_requests_disturb_no_other_client(start_proxy, pool_mode):
     tenant = proxy.create_tenant(pool_mode)
     bystander = proxy.connect(tenant, prepare_threshold=0)
     queries = st.sampled_from(["COPY note FROM STDIN", "DEALLOCATE a", "BEGIN"])
-    valid = extended_request | st.just(SYNC) | queries.map(lambda q: build_request("Q", q))
+    copy = build_statement("COPY note FROM STDIN")
+    copy_steps = st.sampled_from([copy, build_request("d", b"1\n"), build_request("c")])
+    valid = (
+        copy_steps | extended_request | st.just(SYNC) | queries.map(lambda q: build_request("Q", q))
+    )
 
     @seed(2)
     @FUZZ_SETTINGS

@@ -126,6 +126,19 @@ def test_statement_is_deallocated_on_a_reset_backend(proxy, query):
         other.execute("SELECT")
 
 
+def test_simple_query_destroys_the_unnamed_statement(proxy):
+    tenant = proxy.create_tenant()
+    client, other = proxy.connect_wire_client(tenant), proxy.connect(tenant)
+    for messages, expected in [
+        (build_parse("SELECT 1") + SYNC, "1Z"),
+        (build_request("Q", ""), "IZ"),
+        (build_execution() + SYNC, "E(26000)Z"),
+    ]:
+        client.send_messages(messages)
+        assert client.read_until() == expected
+        other.execute("SELECT")
+
+
 def test_error_in_one_batch_loses_no_statement_of_the_next(proxy):
     tenant = proxy.create_tenant()
     client, other = proxy.connect_wire_client(tenant), proxy.connect(tenant)

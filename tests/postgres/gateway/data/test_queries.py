@@ -83,6 +83,18 @@ def test_replies_stay_aligned_after_an_extended_copy(
     assert client.read_until() == "TDCZ"
 
 
+@pytest.mark.parametrize(("row", "expected"), [(b"1\n", "12GC12GCZ"), (b"x\n", "12GE(22P02)Z")])
+def test_copies_that_end_before_the_servers_response(proxy, pool_mode, row, expected):
+    tenant = proxy.create_tenant(pool_mode)
+    client = proxy.connect_wire_client(tenant)
+    copy = build_statement("COPY note FROM STDIN") + build_request("d", row) + build_request("c")
+    client.send_messages(copy, copy, SYNC)
+    assert client.read_until() == expected
+    client.send_messages(build_request("Q", "SELECT 1"))
+    assert client.read_until() == "TDCZ"
+    assert fetch_value(proxy.connect(tenant), "SELECT 1") == 1
+
+
 def test_no_half_of_a_pipelined_batch_commits(start_proxy, executor):
     """The start of the second batch is sent before the reply to the first."""
     proxy = start_proxy(pool_size=1)
