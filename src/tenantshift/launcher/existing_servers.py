@@ -6,6 +6,7 @@ import os
 from tenantshift.launcher.fleet import FleetConfig
 from tenantshift.launcher.secret_files import store_password
 from tenantshift.launcher.state import StateDirectory
+from tenantshift.postgres.failover.gate_monitor import refuse_open_start
 from tenantshift.postgres.failover.instance_marker import refuse_other_ledgers
 from tenantshift.postgres.failover.takeover import build_ownership_error
 from tenantshift.postgres.sql.hosts import build_connection_parameters, connect_to_primaries
@@ -57,3 +58,4 @@ async def _check_connection(
             raise RefusedError(f"{problem.message}: {problem.next_step}")
         if stored is None:
             await refuse_other_ledgers(primaries[0])
+            await refuse_open_start(primaries[0])

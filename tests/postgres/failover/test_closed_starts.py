@@ -5,6 +5,7 @@ import re
 import shlex
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -18,7 +19,7 @@ from tenantshift.verification.polling import wait_until
 from tests.postgres.cutover.test_database_closure import execute_statement, open_session
 from tests.postgres.cutover.test_direct_clients import copy_disk, restore_disk
 from tests.postgres.failover.test_external_standbys import kill_agents, make_rules_read_only
-from tests.postgres.failover.test_restarted_primaries import start_agents
+from tests.postgres.failover.test_restarted_primaries import start_agents, wait_for_status
 from tests.postgres.support.connections import wait_for_problem
 from tests.postgres.support.external_server import add_external_server, run_external_server
 
@@ -150,10 +151,33 @@ def test_server_with_a_rule_that_cannot_be_gated_is_refused_unless_accepted(
     assert result.returncode == 1
     assert NAMED_RULE in " ".join(result.stderr.split())
     assert (instance.pgdata / "pg_hba.conf").read_text() == rules
+    assert not cluster.get_servers()
     with (instance.pgdata / "postgresql.conf").open("a") as file:
         file.write(f"{ACCEPTANCE_SETTING} = on\n")
     instance.reload()
     assert run_server_add(cluster, instance).returncode == 0
+    execute_statement(instance, "DROP DATABASE acme")
+    assert "Remove the gates" in cluster.run_command("server", "remove", "db-0", "--yes").stderr
+
+
+def test_agent_refuses_a_new_server_of_the_fleet_file_that_cannot_be_gated(
+    create_cluster, instance
+):
+    prepend_rule(instance, NAMED_RULE)
+    url = f"postgresql://postgres@{instance.address}/postgres"
+    servers = [{"name": "db-0", "driver": "postgres", "connection_string": url}]
+    cluster = create_cluster(
+        0, app_server_count=0, orchestrator_count=1, servers=servers, start=False
+    )
+    with ThreadPoolExecutor(1) as executor:
+        start = executor.submit(cluster.start)
+        try:
+            wait_for_status(cluster, "cannot be gated")
+            assert "postmaster" not in (instance.pgdata / "pg_hba.conf").read_text()
+        finally:
+            path = instance.pgdata / "pg_hba.conf"
+            path.write_text(path.read_text().replace(NAMED_RULE, ""))
+        start.result()
 
 
 async def test_rules_that_are_printed_for_patroni_close_only_the_next_start(

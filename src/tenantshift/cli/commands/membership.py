@@ -139,6 +139,14 @@ def remove_server(session: CommandSession, name: ServerArgument, yes: YesOption 
     else:
         client.delete(f"/v1/servers/{name}")
         message = f"Removed {name}. Delete it from the fleet file too, or `up` adds it again."
+    if not session.api_url and any(
+        server.name == name and server.connection_string
+        for server in deployments.read_deployment(session.state).fleet.servers
+    ):
+        session.print_note(
+            f"No agent opens {name} after its next start. Remove the gates from each pg_hba.conf, "
+            'as "Closed starts" in docs/postgresql-standbys.md shows.'
+        )
     stop_local_server(session, name)
     session.print_result({"name": name}, message)
 
