@@ -7,9 +7,12 @@ of them lasts until the next start. See journal/design/closed-starts.md.
 
 import posixpath
 import re
-from collections.abc import Iterator
 from dataclasses import dataclass
 from enum import Enum
+from functools import lru_cache
+
+CACHE_SIZE = 32
+"""An agent checks the same files every few seconds, and one can have a rule for each tenant."""
 
 _TOKEN = r'(?:"[^"\n]*"|\\(?!\r?\n)|[^\s",#\\])+'
 _SPACE = r"(?:[ \t]|\\\r?\n)"
@@ -56,18 +59,22 @@ class RuleFile:
     admission_file: str = ""
     """A list of databases that a start script resets, and that therefore is a gate too."""
 
+    @lru_cache(CACHE_SIZE)  # noqa: B019
     def gate_rules(self, text: str, audience: Audience) -> str:
         """Return `text` with the gate of `audience` in each rule that can have it."""
         return _LOGICAL_LINE.sub(lambda line: self._gate_line(line[0], audience), text)
 
-    def list_ungated_rules(self, text: str) -> Iterator[str]:
-        """Yield the rules that admit a connection although both gates are closed."""
-        for line in _LOGICAL_LINE.findall(text):
-            rule = _RULE.match(line)
-            if self._is_ungated(rule) if rule else not _NO_RULE.match(line):
-                yield line.strip()
+    @lru_cache(CACHE_SIZE)  # noqa: B019
+    def list_ungated_rules(self, text: str) -> tuple[str, ...]:
+        """Return the rules that admit a connection although both gates are closed."""
+        return tuple(
+            line.strip()
+            for line in _LOGICAL_LINE.findall(text)
+            if (self._is_ungated(rule) if (rule := _RULE.match(line)) else not _NO_RULE.match(line))
+        )
 
     @staticmethod
+    @lru_cache(CACHE_SIZE)
     def admits_any_role_to_replication(text: str) -> bool:
         return any(
             "all" in split_tokens(rule["users"])

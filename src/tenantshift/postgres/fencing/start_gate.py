@@ -191,16 +191,16 @@ class StartGate:
             )
             for rule in file.list_ungated_rules(gated)
         ]
-        rules = json.dumps(list_rules(gated))
         if PATRONI_HEADER in text and (gated != text or EDIT_NOTICE in text):
             scope = (await read_settings_manager(self._session)).patroni_scope or "SCOPE"
-            setting = shlex.quote(f"postgresql.pg_hba={rules}")
+            setting = shlex.quote(f"postgresql.pg_hba={json.dumps(list_rules(gated))}")
             fix = (
                 f"run `patronictl edit-config {shlex.quote(scope)} --set {setting}`, or put that "
                 "list in each Patroni's own file if it has `pg_hba`"
             )
             obstacles.append(Obstacle(f"Patroni overwrites {file.path}", fix))
         elif gated != text and not await self._is_writable(file.path):
+            rules = json.dumps(list_rules(gated))
             fix = f"let PostgreSQL write to it and its directory, or give it the rules {rules}"
             obstacles.append(Obstacle(f"{file.path} is read-only", fix))
         return obstacles
