@@ -35,6 +35,8 @@ from tenantshift.router.orchestrators import OrchestratorClient
 REPLY_TIMEOUT_SECONDS = 1.0
 OUTAGE_INTERVAL_SECONDS = 0.1
 """Time between polls while no agent answers, so that clients follow a failover sooner."""
+POLLS_PER_REFRESH = 20
+"""A tenant whose copy stays inactive is located again after this many polls, and is reported."""
 
 
 class _Answer(Enum):
@@ -117,6 +119,7 @@ class ServerWatch:
         self._serving_address: str | None = None
         self._polls: dict[str, asyncio.Task[None]] = {}  # by address
         self._results: dict[str, _PollResult] = {}  # by address, since the last examination
+        self._inactive_counts: dict[str, int] = {}  # by tenant, of consecutive polls
         self._earlier_primary: tuple[str, PrimaryIdentity] | None = None
         description = f"following the agents of {endpoint.name}"
         polling = context.supervisor.repeat_action(description, self._start_polls)
@@ -135,6 +138,17 @@ class ServerWatch:
         if self.primary and self.tenants:
             yield from self.primary.lease.list_problems()
             yield from self.primary.probe.list_problems()
+        counts, server = self._inactive_counts.items(), self.located_endpoint.name
+        if lost := [name for name, count in counts if count > POLLS_PER_REFRESH]:
+            yield Problem(
+                kind="gateway_route_missing",
+                message=f"has no route to the current primary of {server} for some tenants, such "
+                f"as {min(lost)}, so their queries wait",
+                next_step="resolve that server's missing copies, and check that the gateway "
+                "reaches an orchestrator",
+                server=server,
+                is_critical=True,
+            )
 
     def accept_primary(
         self, state: PrimaryIdentity, max_backend_count: int | None = None
@@ -214,9 +228,13 @@ class ServerWatch:
             self.accept_primary(reply.primary, reply.max_backend_count)
         except UnavailableError:
             return reply.primary
+        previous_counts, self._inactive_counts = self._inactive_counts, {}
         for name in reply.inactive_tenants:
             if (tenant := self.tenants.get(name)) and tenant.epoch == request.epochs[name]:
-                tenant.request_refresh()
+                count = previous_counts.get(name, 0)
+                self._inactive_counts[name] = count + 1
+                if count % POLLS_PER_REFRESH == 0:
+                    tenant.request_refresh()
         return _Answer.SERVES
 
     async def _examine_results(self, results: Mapping[str, _PollResult]) -> None:
