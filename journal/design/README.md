@@ -75,6 +75,7 @@
 - [A crashed primary contributes its WAL, never unchecked pages](crashed-primary-wal.md)
 - [Reads on a superseded PostgreSQL primary](postgres-reads.md)
 - [The gateway's control plane](gateway-control-plane.md)
+- [The gateway's data plane](gateway-data-plane.md)
 - [A cancelled commit through PgBouncer](cancelled-commits.md)
 - [Servers whose promotion can lose commits](durability.md)
 - [A move must not leave a tenant outside the WAL archive](wal-archiving.md)

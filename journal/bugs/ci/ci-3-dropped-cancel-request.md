@@ -24,3 +24,5 @@ backend's connection, nothing shows which statement was its last. A late request
 
 **Tests.** In tests/postgres/pgbouncer/test_cancellation.py: `test_statement_ends_if_its_client_disconnects_just_before_the_hold`, the two
 after it, and `test_cancel_request_spares_a_later_statement_while_pgbouncer_stalls`.
+
+**Outcome.** With the [gateway](../../design/gateway-data-plane.md), the server ends a dead gateway's statements by itself, so no request is stored.

@@ -25,3 +25,5 @@ would count toward the file budget and be missing on standbys.
 later tables still got former OIDs, with or without a `VACUUM` of `pg_class`. PostgreSQL can prune such rows at any time.
 
 **Test.** tests/postgres/transfer/test_relation_oids.py.
+
+**Outcome.** The [gateway](../../design/gateway-data-plane.md) ends a client when a table OID that it saw before a move appears again, which covers the remainder.

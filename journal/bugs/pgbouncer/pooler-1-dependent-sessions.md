@@ -16,3 +16,5 @@ with one repeated cutover, and the table had exactly the 13,818 acknowledged row
 `GetBusyBackends` and `EndIdleBackends` replace the request `ListBusyBackends`. Between mixed versions, the supervisor sends `RECONNECT` at once.
 
 **Test.** `test_tenant_whose_transactions_use_two_sessions_moves` in tests/postgres/cutover/test_dependent_sessions.py.
+
+**Outcome.** The [gateway](../../design/gateway-data-plane.md) lets the second session run its statement during the pause, and disconnects nobody for it.

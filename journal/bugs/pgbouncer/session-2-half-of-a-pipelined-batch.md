@@ -12,3 +12,5 @@ Stopping the client [splits batches too](connector-4-idle-linked-client.md). Req
 On PgBouncer 1.26.2, the same client kept all 63 batches whole in 4 moves. Versions 1.19 to 1.25 were not run.
 
 **Test.** `test_cutover_does_not_commit_half_of_a_pipelined_batch` in tests/postgres/known_issues/test_open_bugs.py is expected to fail before 1.21, and passes on 1.26.2.
+
+**Outcome.** Fixed by the [gateway](../../design/gateway-data-plane.md), which keeps a backend until its batch has ended. The test is in tests/postgres/gateway/test_pooled_clients.py.
