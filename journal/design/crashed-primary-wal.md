@@ -41,6 +41,9 @@ names. The check finds the pages that only lost WAL names. A hint bit has no LSN
 `pg_rewind` does nothing if the WAL ends exactly at the fork, so crash recovery first appends a checkpoint. A marker inside the data directory keeps the earlier
 end of the WAL, and forbids a start until the rewind has deleted it.
 
+On a busy machine, with three cores and cached synthetic files, three runs of the check took 0.4 to 0.7 s for 1 GB in 8 files, and 2.8 to 3.5 s for 40,000 files of 16 kB.
+At that rate a server of 20 million files needs about half an hour, and longer from its disk. That was not measured. The promotion does not wait for the check.
+
 pgfault-13 had rejected the page check, because an index build writes pages before their WAL. That false alarm now costs a clone, and no evidence.
 
 **What remains in case 4.** No other instance is in sync then: each is empty, on another timeline, or behind the retained WAL. Damage to the primary is a second bad
@@ -65,7 +68,8 @@ It found four outages in the draft. The last two were also in the released rule.
 - A rewinding instance stored the primary's current position, which the follower might never reach. It now stores a bound on what it had confirmed itself.
 - A restart during the clone raised that stored position again.
 
-One counterexample was the model's own error: it let a witness reconnect to a primary that had lost the leader lock.
+One counterexample was the model's own error: it let a witness reconnect to a primary that had lost the leader lock. And the first fix of the first outage was wrong:
+it made the crashed primary wait until no primary ran. The model accepted that, because its superseded primaries always stop. An existing test, which pauses the old primary's Patroni, did not.
 
 **Two instances.** The model also shows that a rewind overwrites the second copy: if the new primary loses its disk during `pg_rewind`, neither instance has the data.
 That was so before. A clone beside the data would close it, but each failover would then stop commits for a whole copy, and need twice the space.

@@ -12,3 +12,5 @@ in `restart` is now 8 s, and `up` takes 14 s.
 **Cost.** After `down`, the promotion still waits for the rewrite.
 
 **Test.** `test_superseded_primary_starts_without_rewriting_a_gist_index` in tests/postgres/operations/test_reinstallation.py.
+
+**Outcome.** The rewrite and this test are gone. Only the instance that is promoted rebuilds such an index, with `REINDEX`: see [pgfault-11](pgfault-11-unlogged-tables.md#outcome).

@@ -22,3 +22,22 @@ exists for a failure. `restart` could keep them only by stopping all instances t
 **Test.** tests/postgres/operations/test_reinstallation.py: `test_clean_restart_keeps_unlogged_tables`,
 `test_unlogged_rows_do_not_return_after_another_primary`, and `test_clean_restart_keeps_an_unlogged_table_with_a_gist_index`.
 tests/postgres/instance/test_tablespace_directories.py: `test_clean_restart_keeps_an_unlogged_table`.
+
+## Outcome
+
+**`restart` keeps the rows.** The claim that it could do so only by stopping all instances was wrong. Before it stops a primary with an unlogged relation, it has that
+supervisor tell the standbys to approve no promotion until the primary has reported its data again, for at most 180 s. The existing rule then prefers the instance with the
+hard links. The shutdown may take as long, because the usual SIGQUIT after 10 s is a crash. `test_rolling_restart_keeps_unlogged_tables` is an ordinary test.
+
+**`REINDEX` replaces the rewrite of GiST pages,** which had reimplemented PostgreSQL's page checksum. Both objections had answers. PostgreSQL runs an index's functions as its owner.
+And the index is restored as an empty file, so an access before the rebuild fails instead of missing rows. A file beside the admission file makes the agents wait for the first attempt.
+They do not wait for an index that fails, because one tenant's function would then stop the whole server.
+
+**No fix exists for a crash or a failover,** and stock PostgreSQL does the same with no move involved.
+
+1. A write to an unlogged table produces no WAL, and a standby receives only WAL. So no standby ever has the row, and no promotion can serve it.
+2. On the primary, the commit is acknowledged while the page is only in shared memory. A power loss at that moment leaves disks that are identical to those of a run without the write.
+   No recovery can return the row in the first run without inventing it in the second.
+3. The pages that did reach the disk are from arbitrary times, and no WAL exists to make them consistent. Keeping them would give wrong answers, so PostgreSQL empties the table.
+
+Only logging the table changes the first two, and that is the tenant's choice. `test_stock_postgresql_has_no_unlogged_row_after_a_crash_or_a_promotion` shows both results without tenantshift.

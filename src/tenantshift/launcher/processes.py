@@ -41,10 +41,13 @@ def find_processes(state: StateDirectory) -> dict[str, psutil.Process]:
     return processes
 
 
-def stop_named_processes(state: StateDirectory, names: Collection[str] | None = None) -> None:
+def stop_named_processes(
+    state: StateDirectory, names: Collection[str] | None = None, extra_seconds: float = 0.0
+) -> None:
     """Stop `names` (default: all) with their duplicates, which would otherwise take over."""
     named = _list_named_processes(state)
-    stop_processes(process for name, process in named if names is None or name in names)
+    processes = (process for name, process in named if names is None or name in names)
+    stop_processes(processes, extra_seconds)
 
 
 def _list_named_processes(state: StateDirectory) -> list[tuple[str, psutil.Process]]:
@@ -100,13 +103,16 @@ def is_process_running(process: psutil.Process) -> bool:
         return False
 
 
-def stop_processes(processes: Iterable[psutil.Process]) -> None:
-    """Terminate `processes`, paused ones included, then kill whatever remains of their trees."""
+def stop_processes(processes: Iterable[psutil.Process], extra_seconds: float = 0.0) -> None:
+    """Terminate `processes`, paused ones included, then kill whatever remains of their trees.
+
+    `extra_seconds` extends the time that they have to exit.
+    """
     parents = list(processes)
     tree = [*parents, *list_descendants(*parents)]
     _send_signal(parents, signal.SIGTERM)
     _send_signal(tree, signal.SIGCONT)
-    _wait_for_exit(parents, TERMINATE_TIMEOUT_SECONDS)
+    _wait_for_exit(parents, TERMINATE_TIMEOUT_SECONDS + extra_seconds)
     _send_signal(tree, signal.SIGKILL)
     if running := _wait_for_exit(tree, KILL_TIMEOUT_SECONDS):
         pids = ", ".join(str(process.pid) for process in running)

@@ -1,12 +1,12 @@
 """Replaces the PostgreSQL instances of a sealed server."""
 
 import asyncio
-import contextlib
 import time
 from functools import partial
 
 from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.launcher.deployment import read_deployment
+from tenantshift.launcher.instance_client import open_network
 from tenantshift.launcher.layout import Layout
 from tenantshift.launcher.postgres import list_instances
 from tenantshift.launcher.state import StateDirectory
@@ -17,9 +17,7 @@ from tenantshift.postgres.instance.settings import (
 )
 from tenantshift.protocol.errors import InvalidRequestError, TenantshiftError
 from tenantshift.protocol.network import ReplyT, Request
-from tenantshift.runtime.credentials import read_credentials
 from tenantshift.runtime.rpc import TcpNetwork
-from tenantshift.runtime.tls import create_client_context
 
 POLL_INTERVAL_SECONDS = 0.1
 REPLY_TIMEOUT_SECONDS = 30.0
@@ -61,10 +59,8 @@ async def reinstall_instances(state: StateDirectory, name: str, installation: In
     ]
     if not addresses:
         raise InvalidRequestError(f"{name} is not a PostgreSQL server that `up` started")
-    token = read_credentials(state.credentials_file).cluster_tokens[0]
-    tls = create_client_context(state.tls_directory) if layout.fleet.uses_tls else None
     query = ChooseEndedIncarnation(installation.ended_incarnation)
-    with contextlib.closing(TcpNetwork(lambda: token, tls)) as network:
+    with open_network(state) as network:
         ended_incarnation = await _choose_ended_incarnation(network, addresses, query)
         installation = Installation(ended_incarnation, installation.major_version)
         request = ReinstallInstance(installation, query.incarnation)

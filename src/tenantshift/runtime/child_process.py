@@ -32,6 +32,8 @@ class ServiceDirectory:
         self._descriptor = lock_descriptor
         self.stops_immediately = False
         """Whether a cancellation begins with SIGQUIT, because the child's data is not needed."""
+        self.shutdown_timeout_seconds = SHUTDOWN_TIMEOUT_SECONDS
+        """How long a cancellation waits for the child after each signal."""
         self._user_flags: list[str] = []
         if os.geteuid() == 0:
             try:
@@ -75,7 +77,7 @@ class ServiceDirectory:
                 with contextlib.suppress(ProcessLookupError, TimeoutError):
                     if process.returncode is None:
                         process.send_signal(signal_number)
-                        await asyncio.wait_for(process.wait(), SHUTDOWN_TIMEOUT_SECONDS)
+                        await asyncio.wait_for(process.wait(), self.shutdown_timeout_seconds)
 
 
 @contextlib.contextmanager

@@ -146,10 +146,7 @@ def test_change_whose_wal_is_zeroed_is_undone(
     primary, *standbys = get_instances(cluster)
     insert_row(cluster, tenant)
     with connect_to_instance(cluster, primary, tenant) as connection:
-        connection.execute("VACUUM FREEZE note")
-        connection.execute("CHECKPOINT")
-        wait_for_standbys(cluster, "db-0")
-        disconnect_standbys(primary, connection)
+        isolate_primary(cluster, primary, connection)
         lsn = max(read_received_lsn(cluster, standby) for standby in standbys)
         name, offset = connection.execute(OFFSET_QUERY, [format_lsn(lsn)]).fetchone()
         connection.execute(statement)
@@ -169,6 +166,14 @@ def test_change_whose_wal_is_zeroed_is_undone(
     assert expected_event in read_log()
 
 
+def isolate_primary(cluster, primary, connection):
+    """Afterwards, only a change to `note` writes its page, and no standby receives that."""
+    connection.execute("VACUUM FREEZE note")
+    connection.execute("CHECKPOINT")
+    wait_for_standbys(cluster, "db-0")
+    disconnect_standbys(primary, connection)
+
+
 def read_received_lsn(cluster, standby):
     with connect_to_instance(cluster, standby) as connection:
         query = "SELECT count(*) = 0 FROM pg_stat_wal_receiver WHERE status = 'streaming'"
@@ -182,10 +187,7 @@ def test_damaged_primary_is_not_promoted_although_it_has_the_most_wal(create_clu
     instances = primary, *_ = get_instances(cluster)
     insert_row(cluster, tenant)
     with connect_to_instance(cluster, primary, tenant) as connection:
-        connection.execute("VACUUM FREEZE note")
-        connection.execute("CHECKPOINT")
-        wait_for_standbys(cluster, "db-0")
-        disconnect_standbys(primary, connection)
+        isolate_primary(cluster, primary, connection)
         name, offset = connection.execute(POSITION_QUERY).fetchone()
         connection.execute(EVICTED_DELETION)
     crash_instances(*instances)

@@ -8,16 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from tests.postgres.operations.test_reinstallation import create_unlogged_row
 from tests.postgres.support.connections import (
     connect_to_tenant,
     create_postgres_cluster,
     get_primary_instance,
-)
-from tests.postgres.support.replicated_server import (
-    COUNT_QUERY,
-    create_server,
-    execute_when_available,
 )
 
 
@@ -58,12 +52,3 @@ def test_tenant_with_steady_two_phase_commits_moves(create_cluster):
             assert cluster.run_command("move", tenant, "--to=db-1").returncode == 0
         finally:
             stopped.set()
-
-
-@pytest.mark.extended
-@pytest.mark.xfail(reason="pgfault-11: a standby has no unlogged rows", raises=AssertionError)
-def test_rolling_restart_keeps_unlogged_tables(create_cluster):
-    cluster = create_server(create_cluster, 2)
-    tenant = create_unlogged_row(cluster)
-    cluster.run_json("restart", "db-0-postgres-0", "db-0-postgres-1")
-    assert execute_when_available(cluster, tenant, COUNT_QUERY) == 1

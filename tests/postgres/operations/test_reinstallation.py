@@ -6,11 +6,12 @@ import json
 import shutil
 import signal
 
+import psycopg
 import pytest
 
-from tenantshift.postgres.instance.control_file import read_control_fields, run_program
+from tenantshift.launcher.processes import TERMINATE_TIMEOUT_SECONDS
+from tenantshift.postgres.instance.admission import ADMISSION_FILE_NAME
 from tenantshift.postgres.instance.settings import Installation, ReinstallInstance
-from tenantshift.postgres.sql.programs import find_server_directory
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.runtime.credentials import read_credentials
 from tenantshift.runtime.rpc import TcpNetwork
@@ -21,10 +22,12 @@ from tests.postgres.support.connections import (
     connect_to_instance,
     connect_to_tenant,
     create_postgres_cluster,
+    fetch_value,
     is_primary_instance,
     list_instances,
     promote_standby,
 )
+from tests.postgres.support.external_server import run_external_server
 from tests.postgres.support.patroni import run_patronictl
 from tests.postgres.support.replicated_server import (
     COUNT_QUERY,
@@ -105,6 +108,11 @@ def test_up_without_a_fleet_file_creates_missing_certificates(create_cluster):
     assert_instances_have_rows(cluster, tenant, 0)
 
 
+RANGE_FUNCTION = """
+FUNCTION public.get_range(id int) RETURNS int4range IMMUTABLE LANGUAGE plpgsql AS $$BEGIN {}; END$$
+"""
+
+
 def create_unlogged_row(cluster, *statements):
     tenant = create_tenant(cluster)
     with connect_to_tenant(cluster, tenant) as connection:
@@ -145,20 +153,8 @@ def test_unlogged_rows_do_not_return_after_another_primary(create_cluster):
     assert not (first.data_directory / "unlogged-files").exists()
 
 
-def enable_checksums(cluster):
-    cluster.stop()
-    for instance in list_instances(cluster, "db-0"):
-        pgdata, programs = instance.data_directory / "pgdata", find_server_directory(MAJOR_VERSION)
-        if read_control_fields(pgdata, programs)["Data page checksum version"] == "0":
-            run_program(programs / "pg_checksums", "--enable", "-N", pgdata).check_returncode()
-    cluster.start()
-
-
-@pytest.mark.parametrize("has_checksums", [False, True])
-def test_clean_restart_keeps_an_unlogged_table_with_a_gist_index(create_cluster, has_checksums):
+def test_clean_restart_keeps_an_unlogged_table_with_a_gist_index(create_cluster):
     cluster = create_server(create_cluster, 2)
-    if has_checksums:
-        enable_checksums(cluster)
     insert_rows = "INSERT INTO note SELECT FROM generate_series(1, 5000)"  # It splits pages.
     create_index = "CREATE INDEX ON note USING gist (int4range(id, id + 1))"
     tenant = create_unlogged_row(cluster, create_index, insert_rows)
@@ -177,21 +173,95 @@ def test_clean_restart_keeps_an_unlogged_table_with_a_gist_index(create_cluster,
             assert connection.execute(query).fetchone() == (row_count + 5001,)
 
 
+@pytest.mark.parametrize("replica_count", [2, pytest.param(3, marks=pytest.mark.extended)])
+def test_rolling_restart_keeps_unlogged_tables(create_cluster, replica_count):
+    cluster = create_server(create_cluster, replica_count)
+    tenant = create_unlogged_row(cluster)
+    instances = get_instances(cluster)
+
+    cluster.run_json("restart", *(instance.name for instance in instances))
+
+    assert execute_when_available(cluster, tenant, COUNT_QUERY) == 1
+    assert is_primary_instance(cluster, instances[0])
+    instances[0].kill()
+    promote_standby(cluster, instances[0])  # The standbys no longer wait for it.
+
+
 @pytest.mark.extended
-def test_superseded_primary_starts_without_rewriting_a_gist_index(create_cluster):
+def test_restart_with_a_slow_shutdown_keeps_unlogged_tables(create_cluster):
     cluster = create_server(create_cluster, 2)
-    create_index = "CREATE INDEX ranges ON note USING gist (int4range(id, id + 1))"
-    tenant = create_unlogged_row(cluster, create_index)
-    first = get_instances(cluster)[0]
-    with connect_to_instance(cluster, first, tenant) as connection:
-        (path,) = connection.execute("SELECT pg_relation_filepath('ranges')").fetchone()
-    first.kill(signal.SIGTERM)
-    promote_standby(cluster, first)
-    link = cluster.directory / "index"
-    link.hardlink_to(first.data_directory / "pgdata" / path)
-    expected = link.read_bytes()
+    tenant = create_unlogged_row(cluster)
+    primary, _ = get_instances(cluster)
+    program = (
+        'trap "" INT TERM; until grep -q stopping postmaster.pid; do sleep 0.1; done; '
+        f"sleep {TERMINATE_TIMEOUT_SECONDS + 2}"
+    )
+    with contextlib.closing(connect_to_instance(cluster, primary)) as connection:
+        connection.pgconn.send_query(f"COPY (SELECT WHERE false) TO PROGRAM '{program}'".encode())
 
-    cluster.start()
+        cluster.run_json("restart", primary.name)
 
-    assert execute_when_available(cluster, tenant, COUNT_QUERY) == 0
-    assert link.read_bytes() == expected
+    assert execute_when_available(cluster, tenant, COUNT_QUERY) == 1
+
+
+def test_stock_postgresql_has_no_unlogged_row_after_a_crash_or_a_promotion():
+    """This is the premise of journal/bugs/operations/pgfault-11-unlogged-tables.md."""
+    with run_external_server() as (primary, standby):
+        with primary.connect() as connection:
+            connection.execute("CREATE UNLOGGED TABLE note AS SELECT 1; CHECKPOINT")
+            lsn = fetch_value(connection, "SELECT pg_current_wal_flush_lsn()")
+        with standby.connect() as connection:
+            query = "SELECT pg_last_wal_replay_lsn() >= %s"
+            wait_until(lambda: fetch_value(connection, query, lsn), "the standby has the table")
+
+        primary.crash()
+        standby.promote()
+        primary.start()
+
+        for instance in (primary, standby):
+            with instance.connect() as connection:
+                assert fetch_value(connection, COUNT_QUERY) == 0
+
+
+def test_gist_index_gives_no_wrong_answer_while_its_rebuild_runs_or_fails(create_cluster):
+    cluster = create_server(create_cluster, 2)
+    tenant = create_unlogged_row(
+        cluster,
+        f"CREATE {RANGE_FUNCTION.format('RETURN int4range(id, id + 1)')}",
+        "CREATE INDEX ON note USING gist (get_range(id))",
+    )
+    primary, _ = get_instances(cluster)
+    with connect_to_tenant(cluster, tenant) as connection:
+        # Only the first rebuild sleeps, because a sequence's change outlasts the rollback.
+        body = "PERFORM pg_sleep(600) WHERE nextval('public.attempt') = 1; RAISE division_by_zero"
+        connection.execute(
+            f"CREATE SEQUENCE attempt; CREATE OR REPLACE {RANGE_FUNCTION.format(body)}"
+        )
+    cluster.run_json("down", "db-0")
+
+    for process in cluster.get_processes(server="db-0"):
+        process.start()
+
+    wait_until(lambda: "admits no client yet" in cluster.run_command("status").stdout, "the hold")
+    with connect_to_instance(cluster, primary) as connection:
+        assert (primary.data_directory / ADMISSION_FILE_NAME).read_text() == "postgres\n"
+        query = (
+            "SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE query ^@ 'REINDEX'"
+        )
+        wait_until(
+            lambda: fetch_value(connection, f"{query} AND wait_event = 'PgSleep'"), "REINDEX"
+        )
+    assert execute_when_available(cluster, tenant, "SELECT 1") == 1
+    with connect_to_instance(cluster, get_instances(cluster)[0], tenant) as connection:
+        connection.execute("SET enable_seqscan = off")
+        query = "SELECT id FROM note WHERE get_range(id) && '(,)'"
+        with pytest.raises(psycopg.errors.DataCorrupted):
+            connection.execute(query)
+        body = "RETURN int4range(id, id + 1)"
+        connection.execute(f"CREATE OR REPLACE {RANGE_FUNCTION.format(body)}")
+
+        def read_rows():
+            with contextlib.suppress(psycopg.errors.DataCorrupted):
+                return [connection.execute(query).fetchall()]
+
+        assert wait_until(read_rows, "the index is rebuilt") == [[(1,)]]

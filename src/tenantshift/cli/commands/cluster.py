@@ -22,6 +22,7 @@ from tenantshift.launcher.deployment import (
     refresh_secrets,
 )
 from tenantshift.launcher.fleet_file import read_fleet_file
+from tenantshift.launcher.instance_client import plan_instance_restart
 from tenantshift.launcher.layout import Deployment
 from tenantshift.launcher.peers import adopt_ports, fetch_host_states
 from tenantshift.launcher.processes import find_processes, stop_named_processes
@@ -274,7 +275,9 @@ def _restart_processes(
         for name in find_processes(session.state):
             if name in names:
                 cluster.check_redundancy(name)
-                stop_named_processes(session.state, [name])
+                (record,) = (item for item in cluster.file.processes if item.name == name)
+                shutdown_seconds = asyncio.run(plan_instance_restart(session.state, record))
+                stop_named_processes(session.state, [name], shutdown_seconds)
         cluster.start_processes(names)
         cluster.wait_until_healthy(timeout_seconds, session.print_note)
     _warn_of_tolerated_problem(session, cluster)

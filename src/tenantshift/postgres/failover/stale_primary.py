@@ -34,7 +34,6 @@ from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.sql.settings_check import (
-    COMPARED_TIMELINE_SETTING,
     FENCED_TIMELINE_SETTING,
     read_settings_manager,
 )
@@ -118,10 +117,8 @@ class PrimaryCheck:
 
     async def _was_elected_by_quorum(self) -> bool:
         """Patroni promotes at each start. Unless that is forced, only old disks lose commits."""
-        standby_names = await self._primary.fetch_value("SHOW synchronous_standby_names")
-        is_synchronous = parse_synchronous_standbys(standby_names).quorum_size > 0
-        setting = FENCED_TIMELINE_SETTING if is_synchronous else COMPARED_TIMELINE_SETTING
-        approved = await self._primary.fetch_value("SELECT current_setting(%s, true)", setting)
+        query = "SELECT current_setting(%s, true)"
+        approved = await self._primary.fetch_value(query, FENCED_TIMELINE_SETTING)
         ancestors = await read_timeline_ends(self._primary, self._host.timeline)
         return bool(ancestors and approved == str(max(ancestors)))
 

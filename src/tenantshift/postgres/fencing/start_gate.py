@@ -24,9 +24,11 @@ from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.sql.settings_check import (
     ADMISSION_FILE_SETTING,
+    ADMISSION_HOLD_SUFFIX,
     LAUNCHED_SETTING,
     read_settings_manager,
 )
+from tenantshift.protocol.errors import UnavailableError
 
 ACCEPTANCE_SETTING = "tenantshift.allow_open_start"
 EDIT_NOTICE = "# tenantshift has gated these rules: see its docs/postgresql-standbys.md"
@@ -93,6 +95,7 @@ class StartGate:
         With `requires_standby`, the gate stays closed if a promotion begins meanwhile.
         """
         if audience is Audience.CLIENTS:
+            await self._check_admission_hold()
             await self._write_admission_file((audience.keyword,))
         await self.write_keyword(audience, requires_standby)
         await self._install_rules(audience)
@@ -123,6 +126,14 @@ class StartGate:
 
     async def _has_keyword(self, audience: Audience) -> bool:
         return _MARKER in await read_file(self._session, audience.file_name)
+
+    async def _check_admission_hold(self) -> None:
+        """Raise while the instance's supervisor prepares the databases for their clients."""
+        path, query = self._rules.admission_file, "SELECT pg_read_file(%s, 0, 1000, true)"
+        if self.is_launched and (
+            reason := await self._session.fetch_value(query, path + ADMISSION_HOLD_SUFFIX)
+        ):
+            raise UnavailableError(f"PostgreSQL admits no client yet: {reason}")
 
     async def _write_admission_file(self, lines: tuple[str, ...]) -> None:
         path = self._rules.admission_file

@@ -2,7 +2,9 @@
 
 from tenantshift.postgres.instance.settings import (
     ChooseEndedIncarnation,
+    DelayPromotion,
     InstanceSettings,
+    PlanRestart,
     ProbeInstance,
     ReadUncheckedWal,
     ReinstallInstance,
@@ -23,6 +25,8 @@ async def serve_instance(settings: InstanceSettings, context: ProcessContext) ->
         dispatcher.register(ReadUncheckedWal, supervisor.status.report_wal)
         dispatcher.register(ReinstallInstance, supervisor.reinstaller.reinstall)
         dispatcher.register(ChooseEndedIncarnation, supervisor.reinstaller.choose_ended_incarnation)
+        dispatcher.register(PlanRestart, supervisor.planned_restart.plan_restart)
+        dispatcher.register(DelayPromotion, supervisor.planned_restart.delay_promotion)
         await context.serve_rpc(dispatcher)
         async with serve_process_http(context, check_health=supervisor.check_health):
             await supervisor.run()

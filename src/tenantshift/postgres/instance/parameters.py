@@ -10,8 +10,12 @@ from tenantshift.postgres.sql.settings_check import (
     FENCED_TIMELINE_SETTING,
     LAUNCHED_SETTING,
 )
+from tenantshift.protocol.postgres import SUPERUSER_ROLE
 from tenantshift.runtime.child_process import ServiceDirectory, write_service_file
 from tenantshift.runtime.tls import CERTIFICATE_FILE_NAME, KEY_FILE_NAME
+
+MAINTENANCE_FILE_NAME = "maintained-databases"
+"""It lists the databases that the supervisor itself may enter before an agent admits clients."""
 
 _PARAMETERS = {
     "wal_level": "logical",
@@ -61,7 +65,9 @@ def build_parameters(settings: InstanceSettings, directory: ServiceDirectory) ->
     kind = "hostssl" if settings.tls_directory else "host"
     databases = f"@{ADMISSION_FILE_NAME}", "replication"
     rules = (f"{kind} {database} all all scram-sha-256\n" for database in databases)
-    write_service_file(directory.path / "pg_hba.conf", "".join(rules))
+    maintenance_rule = f"{kind} @{MAINTENANCE_FILE_NAME} {SUPERUSER_ROLE} samehost scram-sha-256\n"
+    write_service_file(directory.path / MAINTENANCE_FILE_NAME, "postgres\n")
+    write_service_file(directory.path / "pg_hba.conf", "".join([*rules, maintenance_rule]))
     return parameters | settings.parameters
 
 

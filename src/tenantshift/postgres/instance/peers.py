@@ -2,6 +2,7 @@
 
 import asyncio
 
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.instance.replacements import PeerReplacements
 from tenantshift.postgres.instance.settings import (
     InstanceAddress,
@@ -12,10 +13,10 @@ from tenantshift.postgres.instance.settings import (
     ReadUncheckedWal,
     UncheckedWal,
 )
-from tenantshift.protocol.network import Network
+from tenantshift.protocol.network import Network, Request
 
 PROBE_TIMEOUT_SECONDS = 1.0
-SEGMENT_TIMEOUT_SECONDS = 30.0
+CALL_TIMEOUT_SECONDS = 30.0
 
 
 class PeerClient:
@@ -46,6 +47,15 @@ class PeerClient:
         }
         return dict(statuses.values())
 
+    async def call_peers(self, request: Request[None]) -> None:
+        """Send `request` to every peer, and raise unless all of them reply."""
+        configured = self._settings.list_peers()
+        addresses = [*configured, *self.replacements.list_addresses(configured)]
+        peers = {peer.name: peer for peer in addresses}.values()
+        await gather_all(
+            [self._network.call(p.rpc_address, request, CALL_TIMEOUT_SECONDS) for p in peers]
+        )
+
     async def fetch_wal(self, peer: InstanceAddress, wal: UncheckedWal, lsn: int) -> bytes:
         request = ReadUncheckedWal(wal, lsn)
-        return await self._network.call(peer.rpc_address, request, SEGMENT_TIMEOUT_SECONDS)
+        return await self._network.call(peer.rpc_address, request, CALL_TIMEOUT_SECONDS)

@@ -9,8 +9,10 @@ import structlog
 from tenantshift.postgres.instance.admission import AdmissionFile
 from tenantshift.postgres.instance.data_guard import DataGuard
 from tenantshift.postgres.instance.forced_promotions import FORCE_FILE_NAME, record_forced_promotion
+from tenantshift.postgres.instance.index_rebuild import IndexRebuild
 from tenantshift.postgres.instance.patroni import Patroni
 from tenantshift.postgres.instance.peers import PeerClient
+from tenantshift.postgres.instance.planned_restart import PlannedRestart
 from tenantshift.postgres.instance.promotion import (
     PromotionVerdict,
     can_replay_wal,
@@ -50,6 +52,8 @@ class PromotionCheck:
         read_status: Callable[[], Awaitable[InstanceStatus]],
         peers: PeerClient,
         standby_names: str,
+        planned_restart: PlannedRestart,
+        index_rebuild: IndexRebuild,
     ) -> None:
         self.force_file = guard.files.directory / FORCE_FILE_NAME
         self._settings = settings
@@ -60,6 +64,8 @@ class PromotionCheck:
         self._standby_names = standby_names
         self._read_status = read_status
         self._peers = peers
+        self._planned_restart = planned_restart
+        self._index_rebuild = index_rebuild
         self._copied_position: tuple[int, int] | None = None  # the end of the latest copy of WAL
         self._replay_deadline = 0.0
 
@@ -164,6 +170,7 @@ class PromotionCheck:
             await self._wal_reader.change_setting("recovery_end_command", RESTORE_COMMAND)
         else:
             self._guard.files.unlogged.discard_files()
+        self._index_rebuild.schedule_indexes(self._guard.files.unlogged.list_emptied_indexes())
         if verdict is PromotionVerdict.APPROVED:
             await self._wal_reader.change_setting(FENCED_TIMELINE_SETTING, str(own.wal.timeline))
         return True
@@ -182,4 +189,7 @@ class PromotionCheck:
         address = self._settings.get_own_address().sql_address
         read_quorum_size = count_read_quorum(len(self._settings.instances))
         absent_count = len(self._settings.list_peers()) - len(peers)
-        return judge_promotion(own, address, peers.values(), read_quorum_size, absent_count)
+        verdict = judge_promotion(own, address, peers.values(), read_quorum_size, absent_count)
+        if verdict is PromotionVerdict.APPROVED and self._planned_restart.is_pending(own, peers):
+            return PromotionVerdict.UNDECIDED
+        return verdict

@@ -144,9 +144,6 @@ class PatroniReplica:
 
     async def repair_standby(self, own: InstanceStatus, peers: PeerStatuses) -> str | None:
         """Call this repeatedly, with `peers` read after `own`. Return the reason for a clone."""
-        self._guard.files.unlogged.is_superseded = any(
-            status.wal and status.wal.is_primary for status in peers.values()
-        )
         if own.wal:
             self._guard.start_count = 0
         if own.is_ready:

@@ -149,6 +149,20 @@ class ReadUncheckedWal(Request[bytes], frozen=True):
     lsn: int
 
 
+class PlanRestart(Request[float], frozen=True):
+    """Keep the receiver the primary across its restart, if a failover would empty its tables.
+
+    The reply is how many seconds its shutdown may then take, or 0.
+    """
+
+
+class DelayPromotion(Request[None], frozen=True):
+    """Approve no promotion until `primary_name`, the primary of `timeline`, has restarted."""
+
+    primary_name: str
+    timeline: int
+
+
 class ReinstallInstance(Request[InstanceStatus], frozen=True):
     """Erase the instance, unless it already has this installation or a later one."""
 

@@ -18,11 +18,13 @@ from tenantshift.postgres.instance.data_guard import DataGuard, find_clone_sourc
 from tenantshift.postgres.instance.data_preparation import DataPreparation
 from tenantshift.postgres.instance.disk_watchdog import DiskProbe, DiskWatchdog
 from tenantshift.postgres.instance.forced_promotions import FORCE_FILE_NAME
+from tenantshift.postgres.instance.index_rebuild import IndexRebuild
 from tenantshift.postgres.instance.installation_store import InstallationStore
 from tenantshift.postgres.instance.parameters import build_parameters, format_flags
 from tenantshift.postgres.instance.patroni import Patroni
 from tenantshift.postgres.instance.peers import PeerClient
 from tenantshift.postgres.instance.pid_file import replace_stale_pid
+from tenantshift.postgres.instance.planned_restart import PlannedRestart
 from tenantshift.postgres.instance.postmaster_watchdog import PostmasterWatchdog
 from tenantshift.postgres.instance.promotion_check import PromotionCheck
 from tenantshift.postgres.instance.reinstallation import Reinstaller
@@ -79,6 +81,9 @@ class Supervisor:
         self.installations = InstallationStore(settings, files, probe_peers)
         self.status = StatusReader(
             files, self.installations, self._peers, wal_reader, self._admission, self._disk_probe
+        )
+        self.planned_restart = PlannedRestart(
+            settings.name, directory, files, self._peers, self.status.read_status
         )
         self.reinstaller = Reinstaller(
             settings,
@@ -190,6 +195,7 @@ class Supervisor:
         self.status.guard = guard = DataGuard(
             self._settings, self._files, self._wal_reader, self._peers.probe_peers, programs, stamps
         )
+        index_rebuild = IndexRebuild(self._directory.path, self._wal_reader)
         promotion = PromotionCheck(
             self._settings,
             patroni,
@@ -199,11 +205,13 @@ class Supervisor:
             self.status.read_status,
             self._peers,
             parameters.get("synchronous_standby_names", ""),
+            self.planned_restart,
+            index_rebuild,
         )
         replica = PatroniReplica(self._settings, patroni, self._wal_reader, guard, promotion)
         async with (
             ApprovalServer(guard, promotion).serve_approvals() as socket_name,
-            _run_monitors(self._monitor_instance(replica)),
+            _run_monitors(self._monitor_instance(replica), index_rebuild.rebuild_indexes()),
         ):
             await patroni.run(programs, parameters, socket_name)
 

@@ -2,14 +2,17 @@
 
 Each instance starts as a standby, and recovery empties unlogged relations. So their files get hard
 links before the start. PostgreSQL puts those back if it is promoted without any later WAL.
+
+A GiST index orders its page splits by a counter, which recovery resets, so scans of the old file
+would miss rows. It gets an empty file instead, on which each access fails until REINDEX.
 """
 
 import os
 import secrets
 import shutil
+import sys
 from pathlib import Path
 
-from tenantshift.postgres.instance.gist_pages import is_gist_segment, reset_page_lsns
 from tenantshift.postgres.instance.settings import WalState
 from tenantshift.postgres.sql.wal_positions import parse_lsn
 from tenantshift.runtime.child_process import write_service_file
@@ -25,6 +28,7 @@ RESTORE_COMMAND = (
 )
 """As `recovery_end_command`, it follows the reset, and precedes any access. 127 ends PostgreSQL."""
 _MAX_CHECKPOINT_BYTES = 200  # with a page header
+_GIST_PAGE_ID = (0xFF81).to_bytes(2, sys.byteorder)  # the last bytes of each page
 
 
 class UnloggedFiles:
@@ -34,8 +38,6 @@ class UnloggedFiles:
         self._pgdata = directory / "pgdata"
         self._directory = directory / _DIRECTORY_NAME
         self._checkpoint_file = self._directory / "checkpoint"
-        self.is_superseded = False
-        """Whether another instance is the primary. Its commits may wait for this one's start."""
 
     def save_files(self, control: dict[str, str]) -> None:
         """Call this before each start, with the fields of `pg_control`."""
@@ -54,12 +56,10 @@ class UnloggedFiles:
         for directory in directories:
             self._create_directory(directory)
         for path in paths:
-            if is_gist_segment(self._pgdata / path):
-                for _ in reset_page_lsns(self._pgdata / path, control):
-                    if self.is_superseded:
-                        self.discard_files()
-                        return
-            os.link(self._pgdata / path, self._directory / path, follow_symlinks=False)
+            if not _is_gist_file(self._pgdata / path):
+                os.link(self._pgdata / path, self._directory / path, follow_symlinks=False)
+            elif path.name.isdecimal():
+                write_service_file(self._directory / path, "")
         for directory in directories:
             sync_directory(self._directory / directory)
         sync_directory(self._directory.parent)
@@ -68,6 +68,20 @@ class UnloggedFiles:
             control["Latest checkpoint location"],
         )
         write_service_file(self._checkpoint_file, f"{timeline} {parse_lsn(lsn)}")
+
+    def list_emptied_indexes(self) -> list[Path]:
+        """Return the saved files of GiST indexes, relative to the data directory."""
+        paths = (
+            path.relative_to(self._directory)
+            for pattern in ("base/*/*", "pg_tblspc/*/*/*/*")
+            for path in self._directory.glob(pattern)
+        )
+        return [path for path in paths if _is_gist_file(self._pgdata / path)]
+
+    def has_relations(self) -> bool:
+        """Return whether the data directory has an unlogged relation."""
+        patterns = "base/*/*_init", "pg_tblspc/*/PG_*/*/*_init"
+        return any(any(self._pgdata.glob(pattern)) for pattern in patterns)
 
     def are_current(self, wal: WalState | None) -> bool:
         """Return whether files are saved, and `wal` ends with the checkpoint that wrote them."""
@@ -99,12 +113,20 @@ class UnloggedFiles:
         os.chown(path, self._pgdata.stat().st_uid, -1)
 
 
+def _get_init_fork(path: Path) -> Path:
+    return path.with_name(f"{path.name.partition('.')[0].partition('_')[0]}_init")
+
+
+def _is_gist_file(path: Path) -> bool:
+    """Return whether `path`, a file of an unlogged relation, belongs to a GiST index."""
+    return _get_init_fork(path).read_bytes().endswith(_GIST_PAGE_ID)
+
+
 def _list_files(directory: Path) -> list[Path]:
     """Return the files of the unlogged relations, without their init forks."""
     init_forks = set(directory.glob("*_init"))
     return [
         path
         for path in (directory.iterdir() if init_forks else [])
-        if directory / f"{path.name.partition('.')[0].partition('_')[0]}_init" in init_forks
-        if path not in init_forks
+        if _get_init_fork(path) in init_forks and path not in init_forks
     ]

@@ -191,6 +191,20 @@ class WalReader:
             return await session.fetch_value(_INCARNATION_QUERY) or 0
 
     @contextlib.asynccontextmanager
+    async def open_database(self, oid: int, options: str) -> AsyncIterator[SqlSession | None]:
+        """Yield a session without a timeout in this instance's database `oid`, if that exists."""
+        async with self._open_session(self._sql_address) as session:
+            name = await session.fetch_value(
+                f"SELECT min(datname) FROM pg_database WHERE oid = {oid}"
+            )
+        if name is None:
+            yield None
+            return
+        session = await self._connect(self._sql_address, dbname=name, options=options)
+        with contextlib.closing(session):
+            yield session
+
+    @contextlib.asynccontextmanager
     async def _open_session(self, sql_address: str, **parameters: str) -> AsyncIterator[SqlSession]:
         session = await self._connect(sql_address, **parameters)
         with contextlib.closing(session), close_after_timeout(session, QUERY_TIMEOUT_SECONDS):

@@ -18,9 +18,9 @@ LAUNCHED_SETTING = "tenantshift.launched"
 """Set on the instances that `up` starts."""
 FENCED_TIMELINE_SETTING = "tenantshift.fenced_timeline"
 """Set by a supervisor before a promotion: no lease on this timeline is still usable."""
-COMPARED_TIMELINE_SETTING = "tenantshift.compared_timeline"
-"""Set before an asynchronous promotion: all instances have restarted, and none has later WAL."""
 ADMISSION_FILE_SETTING = "tenantshift.admission_file"
+ADMISSION_HOLD_SUFFIX = ".hold"
+"""While the admission file has a sibling with this suffix, no agent admits clients."""
 """The path of a list of databases that `pg_hba.conf` includes. See `start_gate.py`."""
 PATRONI_DYNAMIC_PARAMETERS = frozenset(
     {
