@@ -281,7 +281,10 @@ class FleetConfig(Section, frozen=True, kw_only=True):
     ] = ()
     hooks: Annotated[
         dict[Name, Annotated[tuple[str, ...], Meta(min_length=1)]],
-        describe_key("The argv of each hook, by name. Paths are relative to the fleet file."),
+        describe_key(
+            "The argv of each hook, by name. Paths are relative to the fleet file. "
+            "`server declare-lost` runs the one called `fence`."
+        ),
     ] = {}
     routing: RoutingConfig = RoutingConfig()
     rebalancer: RebalancerConfig = RebalancerConfig()
