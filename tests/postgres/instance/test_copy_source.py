@@ -1,5 +1,6 @@
-"""An instance that restarts during a clone keeps the position for which it was erased."""
+"""An instance that restarts during a clone keeps its data, or the position that replaced it."""
 
+import shutil
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -14,6 +15,7 @@ from tenantshift.postgres.instance.settings import (
     InstanceStatus,
     WalState,
 )
+from tests.postgres.support.external_server import run_external_server
 
 PEER = InstanceAddress("peer", "peer:1", "peer:2")
 STORED_SOURCE = CloneSource("source:2", (2, 300))
@@ -58,3 +60,26 @@ async def test_damaged_file_is_replaced(tmp_path):
     await prepare_data(tmp_path, 1, 0)
 
     assert DataFiles(tmp_path).read_copy_source() == CloneSource(PEER.sql_address, (1, 400))
+
+
+@pytest.mark.parametrize("free_bytes", [0, 2**40])
+async def test_only_other_copy_is_never_erased_for_a_clone(monkeypatch, free_bytes):
+    with run_external_server(standby_count=0) as (instance,):
+        instance.crash()
+        settings, files = Mock(instances=(PEER, PEER)), DataFiles(instance.data_directory)
+        identifier = files.read_system_identifier()
+        wal = WalState(is_primary=True, is_verified=True, timeline=2, flush_lsn=1, replay_lsn=1)
+        status = InstanceStatus(Installation(0, None), identifier, wal)
+        probe_peers, report_problem = AsyncMock(return_value={PEER: status}), Mock()
+        wal_reader = Mock(read_history=AsyncMock(return_value=""))
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: Mock(free=free_bytes))
+        preparation = DataPreparation(
+            settings, Mock(), files, Mock(), wal_reader, probe_peers, Mock(), report_problem
+        )
+
+        await preparation.prepare_data(needs_clone=True)
+
+        assert files.is_empty == files.previous_pgdata.exists() == bool(free_bytes)
+        assert report_problem.called != bool(free_bytes)
+        await preparation.prepare_data(needs_clone=False)  # as after a power loss
+        assert files.read_system_identifier() == identifier

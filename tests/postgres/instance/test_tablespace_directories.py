@@ -9,16 +9,20 @@ import pytest
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.tablespace_stamps import TablespaceStamps
 from tenantshift.postgres.instance.tablespaces import TablespaceDirectories, identify_directory
+from tenantshift.postgres.sql.programs import find_server_directory
 from tenantshift.verification.cluster import create_cluster_directory
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import (
+    MAJOR_VERSION,
     connect_to_instance,
     connect_to_server,
+    is_primary_instance,
     list_instances,
     promote_standby,
     wait_for_standbys,
 )
 from tests.postgres.support.external_server import SERVICE_USER, run_external_server
+from tests.postgres.support.patroni import expire_leader_lock
 from tests.postgres.support.replicated_server import (
     COUNT_QUERY,
     assert_instances_have_rows,
@@ -29,6 +33,7 @@ from tests.postgres.support.replicated_server import (
     execute_when_available,
     get_instances,
     insert_row,
+    watch_log,
 )
 
 
@@ -162,6 +167,36 @@ def test_rewound_instance_that_loses_its_data_directory_is_cloned(
     start_with_own_location(instance, directory, monkeypatch)
 
     assert_instances_have_rows(cluster, tenant, 2)
+
+
+@pytest.mark.extended
+def test_rows_that_a_forced_promotion_discarded_can_be_read(
+    cluster, tenant, directory, monkeypatch
+):
+    primary, standby = get_instances(cluster)
+    crash_instances(standby)
+    with connect_to_instance(cluster, primary, tenant) as connection:
+        connection.execute("SET synchronous_commit = local; INSERT INTO note DEFAULT VALUES")
+    crash_instances(primary)
+    expire_leader_lock(cluster, primary)
+    read_log = watch_log(standby)
+    start_with_own_location(standby, directory, monkeypatch)
+    wait_until(lambda: "force-promotion" in read_log(), "the log names the override")
+    (standby.data_directory / "force-promotion").touch()
+    wait_until(lambda: is_primary_instance(cluster, standby), f"{standby} is promoted")
+
+    start_with_own_location(primary, directory, monkeypatch)
+
+    assert_instances_have_rows(cluster, tenant, 1)
+    (kept,) = primary.data_directory.glob("discarded-*")
+    (link,) = kept.glob("pg_tblspc/*")
+    location = directory / primary.name / link.readlink().name  # outside its mount namespace
+    link.unlink()
+    link.symlink_to(location)
+    (kept / "standby.signal").unlink(missing_ok=True)
+    argv = [find_server_directory(MAJOR_VERSION) / "postgres", "--single", "-D", kept, tenant]
+    output = subprocess.check_output(argv, input=COUNT_QUERY, text=True, user=SERVICE_USER)
+    assert 'count = "2"' in output
 
 
 def test_failover_keeps_another_clusters_directory(cluster, tenant, directory, monkeypatch):
