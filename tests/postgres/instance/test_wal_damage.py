@@ -127,7 +127,9 @@ def test_page_after_a_zeroed_end_of_the_wal_is_found():
 
         zero_wal(instance, name, offset)
 
-        assert find_page_after(files, 8192, find_wal(instance).end_lsn) == path
+        while (found := find_page_after(files, 8192, find_wal(instance).end_lsn)) != path:
+            assert found, f"{path} is not found"
+            found.unlink()  # With data checksums, a hint bit also gives a catalog's page an LSN.
 
 
 @pytest.mark.parametrize(
