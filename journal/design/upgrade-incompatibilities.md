@@ -110,6 +110,7 @@ It therefore cannot be compared with the inventory. A restore that succeeds with
 - The first trial gave every extension to the substitute role, which cannot create `earthdistance`. A superuser's extension now stays its own.
 - `json(geometry)` of PostGIS is named like a new keyword, which would have refused every PostGIS tenant. No server here has PostGIS before 18,
   so only reading found it. The function of a cast is now exempt.
+- The differential test stores the literal vector `a b`. Its letters counted as stems of unknown words, which refused it needlessly.
 - A string literal `'system_user'` counted as a use of the keyword.
 - Two existing tests moved a column `system_user` and expected success. An unquoted `SELECT system_user FROM ...` returns another value on the target, so they now accept the difference.
 

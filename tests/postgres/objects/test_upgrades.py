@@ -177,6 +177,7 @@ CREATE ROLE :tenant_reader;
 CREATE TABLE note (body text,
     search tsvector GENERATED ALWAYS AS (to_tsvector('simple', body)) STORED);
 INSERT INTO note VALUES ('added');
+CREATE TABLE label AS SELECT 'a:1A b:2'::tsvector AS letters;
 CREATE TABLE issue AS SELECT 'added “quotes”' AS title;
 CREATE INDEX ON issue USING gin (to_tsvector('english', title));
 CREATE POLICY visible ON issue TO :tenant_reader USING (true);

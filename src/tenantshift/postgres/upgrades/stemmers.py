@@ -109,7 +109,8 @@ async def sample_stems(
             stems_by_dictionary[dictionary] = stems
             remaining_words -= stems.keys()
             unexplained.difference_update(stems.values())
-    lexeme = min(unexplained, default=None)
+    # A single letter is an initial or a label, and the stem of no real word.
+    lexeme = min((item for item in unexplained if len(item) > 1), default=None)
     if lexeme and not stems_by_dictionary:
         stems_by_dictionary = {dictionary: {} for dictionary in likely}
     return [
