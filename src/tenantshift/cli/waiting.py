@@ -16,7 +16,12 @@ from tenantshift.cli.operation_parts import merge_parts
 from tenantshift.cli.progress import ProgressBar
 from tenantshift.cli.session import CommandSession
 from tenantshift.protocol.admin import MoveView, OperationState, OperationView
-from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
+from tenantshift.protocol.errors import (
+    TRANSIENT_ERRORS,
+    NotFoundError,
+    RefusedError,
+    UnavailableError,
+)
 from tenantshift.protocol.types import MovePhase
 
 T = TypeVar("T")
@@ -137,7 +142,7 @@ def retry_until_available(session: CommandSession, function: Callable[[], T], de
     while True:
         try:
             return function()
-        except UnavailableError as error:
+        except TRANSIENT_ERRORS as error:
             if time.monotonic() >= deadline:
                 raise
             session.print_note(f"Still waiting: {error}")

@@ -15,6 +15,7 @@ import msgspec
 from tenantshift.protocol.errors import (
     TRANSIENT_ERRORS,
     NotFoundError,
+    OutcomeUnknownError,
     StaleRevisionError,
     TenantshiftError,
     UnavailableError,
@@ -102,6 +103,7 @@ class AdminClient:
         paths = _generate_attempt_paths(method, path)
         delay_seconds = 0.05
         failure_times: dict[int, float] = {}  # of the first failure, by its HTTP status
+        may_be_applied = False
         while True:
             try:
                 if_match = None if method == "GET" else self._etag or self._fetch_etag()
@@ -114,9 +116,12 @@ class AdminClient:
                     if self.keeps_revision:
                         raise
                     self._etag = None
+                may_be_applied |= isinstance(error.__cause__, OutcomeUnknownError)
                 # An early conflict must not use up the retries of a request that runs for long.
                 failed_at = failure_times.setdefault(error.http_status, time.monotonic())
                 if time.monotonic() >= (deadline or failed_at + DEFAULT_RETRY_SECONDS):
+                    if may_be_applied and method != "GET":
+                        raise OutcomeUnknownError(str(error)) from None
                     raise
             time.sleep(delay_seconds)
             delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
@@ -129,7 +134,7 @@ class AdminClient:
     ) -> HttpReply:
         """Try each running orchestrator once: one of them may be cut off from the catalog."""
         untried_urls = list(self.urls)
-        failure = ""
+        failure, unknown_outcome = "", None
         while untried_urls:
             try:
                 url = self.find_live_url(untried_urls)
@@ -140,8 +145,10 @@ class AdminClient:
                 return self._send_while_live(method, url, next(paths), body, if_match)
             except TRANSIENT_ERRORS as error:
                 failure = f"region {self.region}: {error}"
+                if isinstance(error, OutcomeUnknownError):
+                    unknown_outcome = error
                 untried_urls.remove(url)
-        raise UnavailableError(failure)
+        raise UnavailableError(failure) from unknown_outcome
 
     def find_live_url(self, urls: Sequence[str]) -> str:
         """Return the first to answer, so that no request waits in a paused process's socket.

@@ -56,12 +56,13 @@ def test_restarted_agents_report_that_the_conversion_waits_for_postgres(cluster,
         process.kill()
     for agent in agents:
         agent.start()
-    cluster.run_json("resume", operation_id)
+    # No server can witness these changes, which take effect nevertheless.
+    assert "outcome_unknown" in cluster.run_command("resume", operation_id, "--json").stdout
 
     wait_for_problem(cluster, "the conversion of db-0 waits for its server")
     assert "PostgreSQL" in cluster.wait_for_operation(operation_id, "blocked")["blocked_reason"]
     if final_state == "cancelled":
-        cluster.run_json("cancel", operation_id)
+        assert "outcome_unknown" in cluster.run_command("cancel", operation_id, "--json").stdout
         wait_for_problem(cluster, "cannot connect to PostgreSQL")
     instance.start()
     cluster.assert_operation_reaches(operation_id, final_state)
