@@ -87,4 +87,6 @@
 - [Deterministic simulation](simulation.md)
 - [The history checker and the fault harness](history-checker.md)
 - [A differential test of PostgreSQL moves](postgres-differential.md)
+- [Scheduling the tests](test-scheduling.md)
+- [The layout of `postgres/` and `orchestrator/`](package-layout.md)
 - [Assumption review](assumption-review.md)
