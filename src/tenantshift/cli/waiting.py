@@ -16,12 +16,7 @@ from tenantshift.cli.operation_parts import merge_parts
 from tenantshift.cli.progress import ProgressBar
 from tenantshift.cli.session import CommandSession
 from tenantshift.protocol.admin import MoveView, OperationState, OperationView
-from tenantshift.protocol.errors import (
-    TRANSIENT_ERRORS,
-    NotFoundError,
-    RefusedError,
-    UnavailableError,
-)
+from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
 from tenantshift.protocol.types import MovePhase
 
 T = TypeVar("T")
@@ -142,7 +137,7 @@ def retry_until_available(session: CommandSession, function: Callable[[], T], de
     while True:
         try:
             return function()
-        except TRANSIENT_ERRORS as error:
+        except UnavailableError as error:
             if time.monotonic() >= deadline:
                 raise
             session.print_note(f"Still waiting: {error}")
