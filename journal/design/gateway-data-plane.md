@@ -99,6 +99,8 @@ pgbench, the server and the proxy shared three cores of a VM whose load average 
 
 That is about half of PgBouncer's rate, and misses the target of 60%; the prototype had 66% to 78% on pinned cores. The p99 at 5,000 queries
 a second showed only the overload: 85 to 357 ms, against 16 to 43 ms through PgBouncer and 7 to 18 ms directly.
+A later series, at a load average of 85 and after the change below, had these medians for the three columns: simple 16,000, 12,600 and 26,800;
+extended 14,500, 11,400 and 26,200; 60 clients 13,100, 3,500 and 19,600; beside large results 3.4, 3.9 and 0.9 ms. The noise hides that change's gain.
 
 Without sockets, a simple query takes 3.4 µs of Python with `session`, and 6.5 µs with `transaction`. The prototype took 3.8 and 5.7 µs of user time, with its event loop.
 An extended query takes 5.2 and 14.9 µs; it took 5.7 and 17.1 before the messages that concern no statement were skipped. A row takes 0.14 µs.
