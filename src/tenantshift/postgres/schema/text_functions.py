@@ -36,7 +36,7 @@ _DEFAULT_CONFIGURATION = re.compile(
 # Printing a body that names a relation would lock that.
 _FUNCTIONS_QUERY = f"""
 SELECT p.oid, pronamespace, proname, coalesce(proargnames, '{{}}'), convert_to(CASE
-        WHEN (prorettype || proargtypes::oid[]) <@ ARRAY(
+        WHEN array_append(proargtypes::oid[], prorettype) <@ ARRAY(
             SELECT oid FROM pg_type WHERE typcategory = 'S' AND typtype = 'b'
                 OR oid < 16384 AND typname = ANY('{{{",".join(STABLE_TEXT_TYPES)}}}'))
             AND proargdefaults IS NULL

@@ -41,7 +41,7 @@ _SUBSCRIPTION_FIX = (
 )
 _SHARED_OBJECTS_QUERY = f"""
 SELECT format('subscription %I would stop receiving changes', subname),
-        format({quote_literal(_SUBSCRIPTION_FIX)}, subname, 'pg_' || oid, subslotname)
+        format({quote_literal(_SUBSCRIPTION_FIX)}, subname, concat('pg_', oid), subslotname)
     FROM pg_subscription WHERE subdbid = (SELECT oid FROM pg_database WHERE datname = {{0}})
 UNION ALL SELECT format('replication slot %I would lose its position', slot_name),
         format({quote_literal(_SLOT_FIX)}, slot_name)

@@ -18,11 +18,11 @@ SELECT name, coalesce(json_agg(json_build_array(subject, ARRAY(
     SELECT json_build_array(typname, typcategory) FROM unnest(types) WITH ORDINALITY a(id, position)
     JOIN pg_type t ON t.oid = id ORDER BY position), optional_count, is_variadic)), '[]') AS items
 FROM (
-    SELECT proname, pronamespace, 'function ' || oid::regprocedure, proargtypes::oid[],
+    SELECT proname, pronamespace, concat('function ', oid::regprocedure), proargtypes::oid[],
         pronargdefaults, provariadic <> 0 FROM pg_proc
     -- A cast finds its function without the name, like `json(geometry)` of PostGIS.
     WHERE oid NOT IN (SELECT castfunc FROM pg_cast WHERE castfunc >= 16384)
-    UNION ALL SELECT oprname, oprnamespace, 'operator ' || oid::regoperator,
+    UNION ALL SELECT oprname, oprnamespace, concat('operator ', oid::regoperator),
         array_remove(ARRAY[oprleft, oprright], 0), 0, false FROM pg_operator
 ) routines(name, namespace, subject, types, optional_count, is_variadic)
 """
