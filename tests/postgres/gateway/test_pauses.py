@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from tenantshift.gateway.control.tenant_route import MAX_PAUSE_SECONDS
 from tenantshift.runtime.addresses import split_address
 from tenantshift.verification.polling import wait_until
 from tests.postgres.cutover.test_unknown_handoffs import kill_processes, list_agents
@@ -129,6 +130,18 @@ def test_pause_ends_after_the_agent_that_requested_it_is_killed(cluster, tenant)
     wait_for_paused_tenants(cluster, 0)
 
 
+def test_pause_ends_while_no_agent_answers(cluster, tenant):
+    """The fence does not exist yet, so the source serves the query."""
+    arguments = "move", tenant, "--to=db-1"
+    with connect_to_tenant(cluster, tenant) as connection:
+        with cluster.pause_operation_at("postgres.after_pause", *arguments) as move:
+            assert read_gateway_metric(cluster, "paused_tenants") == 1
+            kill_processes(*list_agents(cluster, "db-0"))
+        assert execute_with_timeout(connection, "SELECT 1", 2 * MAX_PAUSE_SECONDS) == 1
+    cluster.start()
+    cluster.wait_for_operation(move.id)
+
+
 def test_move_that_changes_type_oids_refuses_no_login_despite_a_stalled_one(cluster, tenant):
     url, password = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster)
     with connect_to_tenant(cluster, tenant) as connection:
@@ -191,6 +204,8 @@ def test_session_cutover_that_meets_a_long_transaction_resumes_and_keeps_it(crea
         short_client.execute("SELECT pg_sleep(0.2); COMMIT")
         wait_until(has_unfrozen, "it unfreezes")
         assert fetch_value(short_client, "SELECT count(*) FROM note") == 0
+        with contextlib.closing(connect_to_tenant(cluster, tenant)) as other_client:
+            assert fetch_value(other_client, "SELECT count(*) FROM note") == 0
         job.execute("COMMIT")
         move.assert_ends_in("succeeded")
     with connect_to_tenant(cluster, tenant) as connection:
