@@ -43,6 +43,16 @@ Replaying all at once would cost 0.8 ms for 50 statements at each change, and wo
 A difference ends the session, where PostgreSQL would raise `0A000`. The comparison is pipelined with the execution, so an ordinary
 error could deny a write that has happened. Waiting for it first would add a round trip to each replay, and was not built.
 
+A comparison of random pipelines with a direct connection found two more differences:
+
+| Difference | Fix | Rejected |
+|---|---|---|
+| A Bind behind an unanswered `DEALLOCATE ALL` replayed its statement, and ran. | After such a text, the next replay waits for the earlier replies, with the probe described below. | Waiting before every replay adds a round trip to each. |
+| An unnamed Parse that the server skipped made the registry forget the earlier statement. A failed Parse does destroy it, and has the same replies. | Within a batch, a hidden Parse of an empty query comes first. It cannot fail, so its reply shows that the client's was reached. It counts as unanswered, so that limit was doubled. | Keeping the earlier statement would run it after a failed Parse. |
+
+What remains is W18: the gateway recognizes a deallocation by the start of a query's text, and applies one of a single name when it is
+sent. The command tag does not contain the name, so an exact version must match each tag to its statement, which needs a SQL parser.
+
 ## Knowing when a backend is idle
 
 Every Query, FunctionCall and Sync gets one ReadyForQuery, and a backend is idle when the counts are equal, no batch is open and the
@@ -59,8 +69,11 @@ first read, as in a statement trigger. The two cases have the same first replies
 | **Close a nonexistent portal and Sync, after the client's next Sync** | Built. It changes nothing, and the client's further messages wait for its reply. |
 
 The first version missed a client that sends its data and CopyDone before any Sync. The CopyInResponse then came last, and the backend failed
-each later client of its pool. One case remains, on the safe side: the server skips a Query that follows an error within an unfinished
-batch, so that client keeps its backend and counts as busy until it disconnects. No driver that was tried sends this.
+each later client of its pool.
+
+A Query within an unfinished batch also broke the count: after an error, the server skips it and sends no ReadyForQuery, so its client
+blocked each cutover. A Sync before the Query would commit the batch, and counting every reply would slow all queries. So the gateway holds
+such a Query and sends a probe, which is a Close of a nonexistent portal and a Flush. Either its reply or the error arrives.
 
 ## Pauses
 

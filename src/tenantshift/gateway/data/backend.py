@@ -17,6 +17,7 @@ from tenantshift.gateway.data.messages import (
     COPY_IN_RESPONSE,
     DATA_ROW,
     ERROR_RESPONSE,
+    FLUSH,
     HEADER_BYTES,
     MAX_SMALL_MESSAGE_BYTES,
     NO_DATA,
@@ -49,7 +50,8 @@ ABANDONED_STATEMENT_SECONDS = 60.0
 UNCONFIRMED_OUTCOME = FatalError(
     SqlState.CONNECTION_FAILURE, "the outcome of the cancelled statement could not be confirmed"
 )
-BARRIER = build_message(CLOSE, b"Ptenantshift barrier\0") + build_message(SYNC)
+_CLOSE_OF_NO_PORTAL = build_message(CLOSE, b"Ptenantshift barrier\0")
+BARRIER = _CLOSE_OF_NO_PORTAL + build_message(SYNC)
 """Messages that change nothing, and whose replies show that all earlier ones have arrived."""
 
 _INSPECTED_KINDS = frozenset(
@@ -88,6 +90,9 @@ class Backend(Connection):
         self.sent_batch_count = self.finished_batch_count = 0
         self.is_batch_open = False
         self.last_request_kind = 0
+        self.sent_close_count = 0  # in the open batch
+        self._completed_close_count = 0  # since the last ReadyForQuery
+        self._probe_close_counts: set[int] = set()  # `sent_close_count` at each unanswered probe
         self.unsent_bytes = 0  # of a request that is being streamed
         self.status = STATUS_IDLE
         self.is_copy_in = False
@@ -120,6 +125,25 @@ class Backend(Connection):
 
     def is_reusable(self) -> bool:
         return self.is_idle() and not (self.buffer or self.unreceived_bytes or self.is_cancelling)
+
+    def has_known_outcome(self) -> bool:
+        """Return whether the replies show that each request so far has succeeded or failed."""
+        if self.sent_batch_count != self.finished_batch_count:
+            return False
+        is_probe_answered = self.last_request_kind == FLUSH and not self._probe_close_counts
+        return not self.is_batch_open or self.has_failed or is_probe_answered
+
+    def start_probe(self) -> bytes:
+        """Return the messages, if any, that the server needs for `has_known_outcome` to be true.
+
+        The probe is a Close and a Flush, because a Sync would commit the open batch.
+        """
+        if self.sent_batch_count != self.finished_batch_count or self.last_request_kind == FLUSH:
+            return b""
+        self.sent_close_count += 1
+        self._probe_close_counts.add(self.sent_close_count)
+        self.last_request_kind = FLUSH
+        return _CLOSE_OF_NO_PORTAL + build_message(FLUSH)
 
     async def run_queries(self, *queries: bytes) -> list[bytes]:
         """Run the gateway's own `queries` while no client is attached, and return their rows."""
@@ -279,6 +303,9 @@ class Backend(Connection):
             is_barrier = self.awaited_barrier_kind == READY_FOR_QUERY
             self.status, self.has_failed = data[end - 1], False
             self.finished_batch_count += 1
+            self._completed_close_count = 0
+            if self._probe_close_counts:
+                self._probe_close_counts.clear()
             if is_barrier:
                 self.finished_batch_count, self.awaited_barrier_kind = self.sent_batch_count, 0
             if self.finished_batch_count == self.sent_batch_count:
@@ -293,6 +320,11 @@ class Backend(Connection):
         if kind == self.awaited_barrier_kind:
             self.awaited_barrier_kind = READY_FOR_QUERY
             return True
+        if kind == CLOSE_COMPLETE:
+            self._completed_close_count += 1
+            if self._completed_close_count in self._probe_close_counts:
+                self._probe_close_counts.remove(self._completed_close_count)
+                return True
         if statements and session.relation_oids:
             if kind in _RESULT_DESCRIPTION_KINDS:
                 fields = data[offset + HEADER_BYTES + 2 : end]

@@ -11,6 +11,7 @@ from tenantshift.gateway.data.errors import FatalError, ProtocolError, SqlState
 from tenantshift.gateway.data.login import Login
 from tenantshift.gateway.data.messages import (
     BACKEND_KEY,
+    CLOSE,
     CLOSE_COMPLETE,
     COPY_DATA,
     COPY_DONE,
@@ -46,6 +47,7 @@ TWO_PHASE_COMMIT_SECONDS = 0.5
 """A pause waits this long after `PREPARE TRANSACTION` for the session's next statement."""
 
 _BATCH_END_KINDS = frozenset((QUERY, SYNC, FUNCTION_CALL))
+_SIMPLE_KINDS = frozenset((QUERY, FUNCTION_CALL))
 _COPY_KINDS = frozenset((COPY_DATA, COPY_DONE, COPY_FAIL))
 
 
@@ -267,7 +269,7 @@ class Session(Connection):
         backend, statements = self.backend, self.statements
         size, start = len(data), 0
         parts: list[bytes] = []
-        offset, failure = 0, None
+        offset, failure, probe = 0, None, b""
         if backend:
             offset, backend.unsent_bytes = backend.unsent_bytes, 0
         is_held = is_terminated = False
@@ -297,12 +299,19 @@ class Session(Connection):
                         start = end
                     offset = end
                     continue
+                if backend.is_batch_open and kind in _SIMPLE_KINDS:
+                    if is_held := not backend.has_known_outcome():
+                        probe = backend.start_probe()
+                        break
+                    if backend.has_failed:  # The server skips it, and sends no ReadyForQuery.
+                        offset = end
+                        continue
                 if statements and kind in statements.inspected_kinds:
                     if (oids := self.relation_oids) and oids.former_oids and kind in (QUERY, PARSE):
                         oids.inspect_statement(data[offset:end])
-                    batch_index = backend.sent_batch_count
-                    prefix = statements.inspect_request(kind, data, offset, end, batch_index)
+                    prefix = statements.inspect_request(kind, data, offset, end, backend)
                     if is_held := prefix is None:
+                        probe = backend.start_probe()
                         break
                     if prefix:
                         parts += data[start:offset], prefix
@@ -312,9 +321,12 @@ class Session(Connection):
                         start, statements.suffix = end, b""
                 if kind in _BATCH_END_KINDS:
                     backend.sent_batch_count += 1
+                    backend.sent_close_count = 0
                     backend.is_batch_open, backend.last_request_kind = False, kind
                 elif kind != FLUSH and kind not in _COPY_KINDS:
                     backend.is_batch_open, backend.last_request_kind = True, kind
+                    if kind == CLOSE:
+                        backend.sent_close_count += 1
                 elif backend.is_batch_open and kind in (COPY_DONE, COPY_FAIL):
                     backend.ended_copy_count += 1
                 offset = end
@@ -330,6 +342,8 @@ class Session(Connection):
                 backend.unsent_bytes = offset - size
             if parts or data:
                 backend.send_bytes(b"".join((*parts, data[start:])) if parts else data)
+            if probe:
+                backend.send_bytes(probe)
             if statements and backend.sent_batch_count == backend.finished_batch_count:
                 self._release_idle_backend(backend)
         if failure:

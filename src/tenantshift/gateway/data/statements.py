@@ -9,6 +9,7 @@ import re
 from collections import deque
 from typing import NamedTuple
 
+from tenantshift.gateway.data.backend import Backend
 from tenantshift.gateway.data.errors import FatalError, SqlState
 from tenantshift.gateway.data.messages import (
     BIND,
@@ -25,15 +26,20 @@ from tenantshift.gateway.data.messages import (
 MAX_STATEMENT_BYTES = 1 << 20
 MAX_TOTAL_BYTES = 4 << 20
 """A client keeps its backend once a named statement exceeds this limit or the previous one."""
-MAX_UNANSWERED_COUNT = 100_000
-"""Maximum number of Parse, Describe and Close messages whose replies are outstanding."""
+MAX_UNANSWERED_COUNT = 200_000
+"""Maximum number of Parse, Describe and Close messages whose replies are outstanding.
+
+The gateway's own count too, and it adds one to most of a pipeline's Parse messages.
+"""
 
 _ENTRY_OVERHEAD_BYTES = 200
 _DEFINING_KINDS = frozenset((QUERY, PARSE, DESCRIBE, CLOSE))
 _STATEMENT_TYPE = ord("S")
 _find_names_and_types = re.compile(rb"([^\0]*)\0.{6}(.{10}).{2}", re.DOTALL).findall
 _match_deallocation = re.compile(
-    rb'\s*(?:/\*[^*]*\*/\s*)?DEALLOCATE\s+(?:PREPARE\s+)?(?:"([^"\0]+)"|(\w+))', re.IGNORECASE
+    rb"\s*(?:/\*[^*]*\*/\s*)?"
+    rb'(?:DEALLOCATE\s+(?:PREPARE\s+)?|DISCARD\s+(?=ALL\b))(?:ALL\b|"([^"\0]+)"|(\w+))',
+    re.IGNORECASE,
 ).match
 
 
@@ -80,6 +86,8 @@ class StatementRegistry:
         self._missing_names: set[bytes] = set()  # that the current backend lacks
         self._changes: dict[bytes, int] = {}
         """By missing name: the batch of an unanswered replay or Close, which an error can skip."""
+        self._is_deallocating = False
+        """Whether a `DEALLOCATE ALL` or `DISCARD ALL` may precede the next replay unanswered."""
         self._byte_count = 0
 
     def mark_backend_changed(self) -> None:
@@ -88,27 +96,28 @@ class StatementRegistry:
             self.inspected_kinds = _DEFINING_KINDS | {BIND}
 
     def forget_statements(self) -> None:
-        """Apply `DEALLOCATE ALL` or `DISCARD ALL`."""
-        for name in list(self._definitions):
+        """Apply `DEALLOCATE ALL` or `DISCARD ALL`, which keep the unnamed statement."""
+        for name in self._definitions.keys() - {b""}:
             self._forget_statement(name)
 
     def inspect_request(
-        self, kind: int, data: bytes, offset: int, end: int, batch_index: int
+        self, kind: int, data: bytes, offset: int, end: int, backend: Backend
     ) -> bytes | None:
         """Return the messages to send before `data[offset:end]`, or None if it must wait.
 
         `end` exceeds the length of `data` if the message is streamed.
         """
-        start = offset + HEADER_BYTES
+        start, batch_index = offset + HEADER_BYTES, backend.sent_batch_count
         if kind == BIND:
             if self._missing_names:
                 start += len(read_string(data, start, end)) + 1
-                return self._replay_statement(_read_name(data, start, end), batch_index)
+                return self._replay_statement(_read_name(data, start, end), backend)
             self.inspected_kinds = _DEFINING_KINDS
         elif kind == PARSE:
             name = _read_name(data, start, end)
             # The server must refuse a duplicate name.
-            if (prefix := self._replay_statement(name, batch_index) if name else b"") is None:
+            prefix = self._replay_statement(name, backend) if name else self._drop_unnamed(backend)
+            if prefix is None:
                 return None
             prefix += self._inspect_text(data, data.index(0, start) + 1, end, batch_index)
             self._add_parse(name, data[offset:end] if end <= len(data) else b"", batch_index)
@@ -116,16 +125,20 @@ class StatementRegistry:
         elif kind == QUERY:
             if b"" in self._definitions:  # A Query destroys the unnamed statement.
                 self._forget_statement(b"")
-            return self._inspect_text(data, start, end, batch_index)
+            prefix = self._inspect_text(data, start, end, batch_index)
+            if self.requests:  # An unanswered Parse may still define it.
+                self._add_request((batch_index, b"", b"", False))
+            return prefix
         elif kind in (DESCRIBE, CLOSE):
             is_statement = start < end and data[start] == _STATEMENT_TYPE
             subject = _read_name(data, start + 1, end) if is_statement else None
             if kind == DESCRIBE:
-                return b"" if subject is None else self._add_describe(subject, batch_index)
-            is_missing = subject is not None and subject in self._missing_names
-            if is_missing and self._changes.setdefault(subject or b"", batch_index) != batch_index:
+                return b"" if subject is None else self._add_describe(subject, backend)
+            if subject is not None and not self._reserve_change(subject, batch_index):
                 return None
+            prefix = self._drop_unnamed(backend) if subject == b"" else b""
             self._add_request((batch_index, subject, b"", False))
+            return prefix
         return b""
 
     def complete_request(self) -> bool:
@@ -173,11 +186,14 @@ class StatementRegistry:
         self.described = None
         while self.descriptions and self.descriptions[0].batch_index < finished_batch_count:
             self.descriptions.popleft()
+        is_skipped = False  # Only the first unanswered request can have reached the server.
         while self.requests and self.requests[0][0] < finished_batch_count:
             _, name, definition, is_injected = self._pop_request()
             self._byte_count -= _get_cost(definition)
-            if name == b"" and not is_injected:  # A failed Parse destroys the unnamed statement.
+            # A Query or a failed Parse destroys the unnamed statement.
+            if name == b"" and not (is_injected or is_skipped):
                 self._forget_statement(name)
+            is_skipped = True
 
     def _pop_request(self) -> _Request:
         batch_index, name, _, _ = request = self.requests.popleft()
@@ -200,16 +216,32 @@ class StatementRegistry:
         self._check_unanswered_count()
         self.requests.append(request)
 
-    def _add_describe(self, name: bytes, batch_index: int) -> bytes | None:
+    def _add_describe(self, name: bytes, backend: Backend) -> bytes | None:
         self._check_unanswered_count()
-        if (prefix := self._replay_statement(name, batch_index)) is not None:
-            self.descriptions.append(_Description(batch_index, name, False))
+        if (prefix := self._replay_statement(name, backend)) is not None:
+            self.descriptions.append(_Description(backend.sent_batch_count, name, False))
         return prefix
+
+    def _reserve_change(self, name: bytes, batch_index: int) -> bool:
+        """Return False if `name` is missing, and an earlier batch's change of it is unanswered."""
+        is_missing = name in self._missing_names
+        return not is_missing or self._changes.setdefault(name, batch_index) == batch_index
+
+    def _drop_unnamed(self, backend: Backend) -> bytes | None:
+        """Return the messages to send before a Parse or Close of the unnamed statement, or None.
+
+        Within a batch, a placeholder's reply shows that no earlier error has skipped the message.
+        """
+        if not backend.is_batch_open:
+            self._forget_statement(b"")
+        elif not self._reserve_change(b"", backend.sent_batch_count):
+            return None
+        elif self.requests or b"" in self._definitions:
+            return self._inject_placeholder(b"", backend.sent_batch_count)
+        return b""
 
     def _add_parse(self, name: bytes, definition: bytes, batch_index: int) -> None:
         """`definition` is empty if the message is streamed."""
-        if not name:
-            self._forget_statement(name)
         cost = _get_cost(definition)
         if cost and self._byte_count + cost <= MAX_TOTAL_BYTES:
             self._byte_count += cost
@@ -219,9 +251,14 @@ class StatementRegistry:
         if name and definition:  # pgjdbc describes only a portal, and relies on that later.
             self.suffix = self._inject_describe(name, batch_index, is_replay=False)
 
-    def _replay_statement(self, name: bytes, batch_index: int) -> bytes | None:
+    def _replay_statement(self, name: bytes, backend: Backend) -> bytes | None:
         if name not in self._missing_names:
             return b""
+        if name and self._is_deallocating:
+            if not backend.has_known_outcome():
+                return None
+            self._is_deallocating = False
+        batch_index = backend.sent_batch_count
         if name in self._changes:
             return b"" if self._changes[name] == batch_index else None
         self._changes[name] = batch_index
@@ -235,13 +272,18 @@ class StatementRegistry:
         return build_message(DESCRIBE, b"S%s\0" % name)
 
     def _inspect_text(self, data: bytes, start: int, end: int, batch_index: int) -> bytes:
-        """Give a `DEALLOCATE` something to remove. The Parse of an empty query cannot fail."""
+        """Give a `DEALLOCATE` something to remove, and note a deallocation of all statements."""
         if not (match := _match_deallocation(data, start, end)):
+            return b""
+        if match.lastindex is None:
+            self._is_deallocating = True
             return b""
         name = match[1] or match[2].lower()
         needs_placeholder = name in self._missing_names and name not in self._changes
         self._forget_statement(name)
-        if not needs_placeholder:
-            return b""
+        return self._inject_placeholder(name, batch_index) if needs_placeholder else b""
+
+    def _inject_placeholder(self, name: bytes, batch_index: int) -> bytes:
+        """Return the Parse of an empty query, which cannot fail."""
         self._add_request((batch_index, None, b"", True))
         return build_message(PARSE, name + b"\0\0\0\0")

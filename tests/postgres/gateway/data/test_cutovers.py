@@ -60,12 +60,11 @@ def test_pause_stops_a_pipeline_between_two_transactions(proxy, pool_mode):
     assert client.read_until() == "12CZ"
 
 
-@pytest.mark.xfail(reason="gateway-data-plane: a skipped Query", raises=AssertionError, strict=True)
-def test_query_that_a_failed_batch_skips_holds_no_pause(proxy):
-    tenant = proxy.create_tenant()
+def test_query_that_a_failed_batch_skips_holds_no_pause(proxy, pool_mode):
+    tenant = proxy.create_tenant(pool_mode)
     client = proxy.connect_wire_client(tenant)
     client.send_messages(build_statement("invalid"), build_request("Q", "SELECT"), SYNC)
-    client.read_until()
+    assert client.read_until() == "E(42601)Z"
     assert proxy.call("pause_tenant", tenant, 1)
 
 
