@@ -70,6 +70,8 @@ replaced, because the postmaster has kept running. Only damage to flushed WAL, r
 and the standby is then overwritten unless an agent is faster. PostgreSQL does the same without tenantshift.
 `restart_after_crash = off` closes this case, but without a service manager it turns each crash into an outage, so the agent does not set it.
 
+A second reader, a model, checked this argument. The case, the rest of L1, is now [an assumption](../../docs/guarantees.md#what-postgresql-does-without-a-move).
+
 ## One database
 
 `DatabaseGate` owns the reasons for which a copy is closed, and opens it when the last one ends. A locked row now gets only the

@@ -63,6 +63,10 @@ case, as is `CREATEROLE` before version 16. My first version also exempted a log
 from every comparison. An existing test showed another customer's namesake reading through a plain membership, so only what it
 administers on the target is exempt.
 
+A second reader, a model, accepted that assumption only for superusers, `REPLICATION`, `pg_read_all_data`, and `CREATEROLE` before version 16. `pg_monitor` and
+`pg_read_all_stats` read no rows, and from version 16 `CREATEROLE` gives nothing without `ADMIN OPTION`. The check skips such a login's password even if it
+reaches the rows through an ordinary grant, so that remainder of W8 stays a known issue. The reader found it by reading, and ran nothing.
+
 ## The target's own tenants
 
 `pg_shdepend` shows at once whether an arriving login joins a group that another database uses. A grant to `PUBLIC` is visible only from
@@ -73,6 +77,9 @@ No shared catalog or statistic changes with such a grant, so no cache of these r
 move. Beyond that a result is kept for 0.25 s per further tenant, which bounds the cost at four sessions a second. A refusal always uses
 a new result. An arriving login can thus gain access through a grant to `PUBLIC` that is younger than that age. The catalogs are then
 exactly those that the same grant produces just after the move, or before any `CREATE ROLE` with no move involved.
+
+A second reader, a model, checked that step, and noted that the age is a choice of cost and no impossibility. It accepted the case as
+[an assumption](../../docs/guarantees.md#what-postgresql-does-without-a-move) only with the real bound, which is 17 minutes for 4,000 tenants.
 
 ## What was removed
 

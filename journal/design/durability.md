@@ -48,3 +48,5 @@ that result for every request that meets a waiting commit. tenantshift delivers 
 **Why no process outside the backend closes it.** A backend can start its commit between any observation and the signal's arrival. Never delivering cancel requests would close W11, but
 queries could then not be stopped, and `pg_terminate_backend` has the same race. A callback inside the backend needs an untrusted language or a C module on every server, and still misses
 `pg_terminate_backend` and `COMMIT PREPARED`.
+
+A second reader, a model, checked this argument. Each of the rest of L8 and W11 is now [an assumption](../../docs/guarantees.md#what-postgresql-does-without-a-move).

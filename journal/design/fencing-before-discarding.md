@@ -44,3 +44,5 @@ under a name with both positions, and `status` lists that. After a plain power l
 In run A, members X and Y commit write W while Z is out of sync. Then X is down, Y and the catalog restart with disks from before Z left, and every orchestrator restarts. In run B, the region loses power
 at the moment of those disks, and X stays down. Y, Z, the catalog and the orchestrators have the same state in both. Without the command both runs wait, which is safe.
 The command exists to end the wait in B, so it also ends it in A, where only X has W. No rule can serve W without X, and the most that one can do is to keep W when X returns.
+
+A second reader, a model, checked this argument. L14 is now [an assumption](../../docs/guarantees.md#faults-that-leave-no-evidence).

@@ -28,3 +28,5 @@ An operator who needs a hard limit can set one. With a tablespace on a file syst
 outside that limit, because PostgreSQL stops if it cannot create a segment.
 
 What tenantshift controls stays enforced: no move or creation is admitted beyond the budget, `status` reports a server above 90%, and the rebalancer moves tenants off it.
+
+A second reader, a model, checked this argument. M11 is now [an assumption](../../docs/guarantees.md#what-postgresql-does-without-a-move).

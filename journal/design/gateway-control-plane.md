@@ -105,6 +105,8 @@ The gateway receives the same messages and reads the same clock values in both u
 or in neither. Only a confirmation by the quorum after each read tells them apart, which is what `PostgresClient` does. As PgBouncer's check
 query, that cut reads to a quarter ([measurements](postgres-reads.md)).
 
+A second reader, a model, checked both arguments. Each half of W10 is now [an assumption](../../docs/guarantees.md#assumptions).
+
 ## Wrong guesses
 
 - Telling the data plane to remove a tenant at every "not found" looked idempotent. It restarts the waits of logins in

@@ -87,3 +87,5 @@ learned of T restart with disks from before its addition. In run B, T never exis
 **A deletion whose evidence is gone (tools-6, journal 39).** Servers keep the last 8,192 floors, and a rebuild empties a ledger. Suppose that the catalog is lost without a backup
 from after the deletion, every server that stored it has pruned or erased it, and another returns with a disk from before. That state equals one in which the tenant stayed there.
 This one is a limit of the design and not an impossibility: permanent tombstones on every server would remove it, at a size that grows without bound.
+
+A second reader, a model, checked these three arguments. Each of the first two, L7 and L15, is now [an assumption](../../docs/guarantees.md#faults-that-leave-no-evidence). The reader rejected the third, because it is no proof, so W14 stays a known issue.

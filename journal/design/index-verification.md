@@ -67,3 +67,5 @@ Two states of the source are not detected:
 In both, the source's index disagrees with its own expression under the database's settings, and the target's agrees. So the target gives the answer that a
 sequential scan gives on the source, which the planner can choose at any time. Stock PostgreSQL makes the same change with no move, in
 `REINDEX`, `VACUUM FULL` and `CLUSTER`. Decoding the pages with `pageinspect` would list the keys, but needs a parser for each key type, and races with page splits.
+
+A second reader, a model, checked this argument. The rest of W12 is now [an assumption](../../docs/guarantees.md#what-postgresql-does-without-a-move).

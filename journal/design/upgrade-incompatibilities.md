@@ -128,6 +128,8 @@ tenant of the target may have used the same ones. Advancing the target's counter
 for `pg_xact_status`, and takes `pg_resetwal` on a stopped server or consuming up to billions of them. `pg_dump` and logical replication have the same effect, and
 `pg_upgrade` changes the OIDs of functions. Columns of the special types, and stored code that calls such functions, are refused.
 
+A second reader, a model, checked both arguments. Each case is now [an assumption](../../docs/guarantees.md#what-postgresql-does-without-a-move).
+
 ## The other refusals that the dry run missed
 
 | Input | Outcome |

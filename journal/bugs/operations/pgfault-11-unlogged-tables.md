@@ -41,3 +41,5 @@ They do not wait for an index that fails, because one tenant's function would th
 3. The pages that did reach the disk are from arbitrary times, and no WAL exists to make them consistent. Keeping them would give wrong answers, so PostgreSQL empties the table.
 
 Only logging the table changes the first two, and that is the tenant's choice. `test_stock_postgresql_has_no_unlogged_row_after_a_crash_or_a_promotion` shows both results without tenantshift.
+
+A second reader, a model, checked this argument. The rest of L9 is now [an assumption](../../../docs/guarantees.md#what-postgresql-does-without-a-move).

@@ -26,7 +26,7 @@ class InstallationStore:
     ) -> None:
         self.current = Installation(0, settings.major_version)
         self.requested = self.current
-        """It differs from `current` from a reinstallation's request until the data is erased."""
+        """The installation to reach. A reinstallation sets it before the data is erased."""
         self._settings = settings
         self._files = files
         self._path = files.directory / "installation.json"

@@ -15,7 +15,7 @@ from tenantshift.runtime.child_process import ServiceDirectory, write_service_fi
 from tenantshift.runtime.tls import CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
 MAINTENANCE_FILE_NAME = "maintained-databases"
-"""It lists the databases that the supervisor itself may enter before an agent admits clients."""
+"""The file of databases that the supervisor itself may enter before an agent admits clients."""
 
 _PARAMETERS = {
     "wal_level": "logical",
