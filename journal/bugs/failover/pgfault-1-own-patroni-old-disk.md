@@ -24,3 +24,5 @@ those: every disk and the catalog are then the same as if the commits had never 
 **Test.** tests/postgres/failover/test_restarted_primaries.py: `test_primary_that_is_promoted_at_its_restart_is_compared` and
 `test_promoted_old_disk_is_quarantined_although_its_standbys_were_cloned`.
 `test_old_disk_is_not_served_if_its_standbys_were_cloned_before_any_report` shows the remainder.
+
+**Outcome.** After a [closed start](../../design/closed-starts.md), nothing can clone or rewind a standby from an unchecked primary. The expected failure remains only because its test opens the gate without an agent.

@@ -81,7 +81,7 @@ def synchronize_role(
 
 def set_pool_mode(
     session: CommandSession,
-    names: Annotated[list[str], typer.Argument(metavar="NAME...", parser=parse_tenant_name)],
+    names: Annotated[list[str], typer.Argument(metavar="NAME", parser=parse_tenant_name)],
     pool_mode: Annotated[PoolMode, typer.Argument(metavar="MODE")],
     end_lock_holders: Annotated[
         bool,
