@@ -28,6 +28,9 @@ into the backend's startup packet makes `options` and `RESET` exact. Only `appli
 **Queues.** Pools take turns at a server's limit. Strict turns would replace a backend after each transaction, so a released backend
 stays in its pool unless another pool's client has waited 0.1 s longer. A closed backend counts until the server has closed its socket.
 
+**Wrong guess: that `pause_writing` bounds the replies.** It is called once, and pauses only the backend of that moment. A `transaction` client that sent
+small queries without reading got a reading backend for each, and its output buffer grew without a limit. Attaching a backend now applies the pause.
+
 ## Prepared statements
 
 Each Parse is recorded when the server confirms it, and is sent again before the first message that names it on another backend.
@@ -69,7 +72,7 @@ first read, as in a statement trigger. The two cases have the same first replies
 | **Close a nonexistent portal and Sync, after the client's next Sync** | Built. It changes nothing, and the client's further messages wait for its reply. |
 
 The first version missed a client that sends its data and CopyDone before any Sync. The CopyInResponse then came last, and the backend failed
-each later client of its pool.
+each later client of its pool. Such copies are counted for each batch, because one count let a skipped COPY hide the next batch's, whose client then hung.
 
 A Query within an unfinished batch also broke the count: after an error, the server skips it and sends no ReadyForQuery, so its client
 blocked each cutover. A Sync before the Query would commit the batch, and counting every reply would slow all queries. So the gateway holds

@@ -1,6 +1,7 @@
 """A connection to a server: the state of its protocol, and the relay of its replies."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable, Hashable
 from typing import TYPE_CHECKING
 
@@ -96,7 +97,8 @@ class Backend(Connection):
         self.unsent_bytes = 0  # of a request that is being streamed
         self.status = STATUS_IDLE
         self.is_copy_in = False
-        self.ended_copy_count = 0  # that the client has ended before their CopyInResponse
+        self.ended_copy_counts = Counter[int]()
+        """By batch index: the copies that the client has ended before their CopyInResponse."""
         self.is_count_uncertain = False
         """Whether a Sync is unanswered that the server may have ignored during a COPY."""
         self.awaited_barrier_kind = 0  # the type of the next reply to `BARRIER`, if it was sent
@@ -302,6 +304,8 @@ class Backend(Connection):
                 raise ProtocolError("the server sent a malformed ReadyForQuery")
             is_barrier = self.awaited_barrier_kind == READY_FOR_QUERY
             self.status, self.has_failed = data[end - 1], False
+            if self.ended_copy_counts:
+                self.ended_copy_counts.pop(self.finished_batch_count, None)
             self.finished_batch_count += 1
             self._completed_close_count = 0
             if self._probe_close_counts:
@@ -310,8 +314,6 @@ class Backend(Connection):
                 self.finished_batch_count, self.awaited_barrier_kind = self.sent_batch_count, 0
             if self.finished_batch_count == self.sent_batch_count:
                 self.is_count_uncertain = self.is_copy_in = False
-                if not self.is_batch_open:
-                    self.ended_copy_count = 0
             if statements and (
                 statements.requests or statements.descriptions or statements.described
             ):
@@ -339,8 +341,8 @@ class Backend(Connection):
             name, value = parse_parameter_status(data[offset + HEADER_BYTES : end])
             self.parameters[name] = value
             session.parameters.record_change(name, value)
-        elif kind == COPY_IN_RESPONSE and self.ended_copy_count:
-            self.ended_copy_count -= 1
+        elif kind == COPY_IN_RESPONSE and self.ended_copy_counts[self.finished_batch_count]:
+            self.ended_copy_counts[self.finished_batch_count] -= 1
         elif kind == COPY_IN_RESPONSE:
             self.is_copy_in, self.is_count_uncertain = True, self.last_request_kind == SYNC
         elif kind == ERROR_RESPONSE:

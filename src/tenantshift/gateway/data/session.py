@@ -147,6 +147,8 @@ class Session(Connection):
     def _attach_backend(self, backend: Backend) -> None:
         self.backend = self.peer = backend
         backend.session = backend.peer = self
+        if self.is_write_blocked:
+            backend.update_reading()
         if backend.target.pool_mode is PoolMode.SESSION:
             self.is_pinned = True
 
@@ -328,7 +330,7 @@ class Session(Connection):
                     if kind == CLOSE:
                         backend.sent_close_count += 1
                 elif backend.is_batch_open and kind in (COPY_DONE, COPY_FAIL):
-                    backend.ended_copy_count += 1
+                    backend.ended_copy_counts[backend.sent_batch_count] += 1
                 offset = end
         except FatalError as error:  # The earlier messages are sent, so the stream stays aligned.
             failure = error

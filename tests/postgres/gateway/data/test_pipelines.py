@@ -1,10 +1,13 @@
 """Pipelined requests whose effect depends on an earlier request that is still unanswered."""
 
+import time
+
 import pytest
 
 from tests.postgres.support.connections import fetch_value
 from tests.postgres.support.data_plane import (
     SYNC,
+    TIMEOUT_SECONDS,
     build_execution,
     build_parse,
     build_request,
@@ -99,3 +102,37 @@ def test_query_in_an_open_batch_shares_its_transaction(proxy, pool_mode):
     assert [client.read_until() for _ in range(3)] == ["3Z", "312C3E(22012)Z", "312C3IZ"]
     assert fetch_value(proxy.connect(tenant), "SELECT count(*) FROM note") == 1
     assert proxy.call("pause_tenant", tenant, 60)
+
+
+def test_copy_behind_a_skipped_copy_gets_its_data(proxy, pool_mode):
+    tenant = proxy.create_tenant(pool_mode)
+    client, copy = proxy.connect_wire_client(tenant), build_statement("COPY note FROM STDIN")
+    rest = build_request("d", b"1\n") + build_request("c") + SYNC
+    client.send_messages(FAILING_EXECUTION, copy, rest, copy, SYNC)
+    assert client.read_until("G") == UNKNOWN_STATEMENT + "12G"
+    client.send_messages(rest)
+    assert proxy.call("pause_tenant", tenant, 20)
+    assert client.read_until() == "CZ"
+
+
+def test_small_replies_to_a_client_that_does_not_read_are_not_accumulated(proxy):
+    """Each reply arrives in one read, after which the backend returns to its pool."""
+    client = proxy.connect_wire_client(proxy.create_tenant())
+    (session,) = proxy.proxy._sessions
+    backend = session.last_backend
+
+    def has_stopped_reading():
+        return session.is_write_blocked and not backend.is_reading
+
+    for query_count in range(1, 3001):
+        client.send_messages(build_query("SELECT repeat('x', 7000)"))
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while backend.finished_batch_count < query_count and not has_stopped_reading():
+            assert time.monotonic() < deadline
+            proxy.call("get_statistics")
+        proxy.call("get_statistics")  # The event loop has finished relaying the reply.
+        assert session.transport.get_write_buffer_size() < 1 << 20
+        if has_stopped_reading():
+            break
+    assert has_stopped_reading()
+    assert [client.read_until() for _ in range(query_count)] == ["TDCZ"] * query_count
