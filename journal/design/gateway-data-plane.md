@@ -55,6 +55,7 @@ A comparison of random pipelines with a direct connection found two more differe
 
 What remains is W18: the gateway recognizes a deallocation by the start of a query's text, and applies one of a single name when it is
 sent. The command tag does not contain the name, so an exact version must match each tag to its statement, which needs a SQL parser.
+Also, a Parse that reuses a name in an aborted transaction can fail with `25P02`, from the replay, where PostgreSQL reports another error.
 
 ## Knowing when a backend is idle
 

@@ -136,3 +136,14 @@ def test_small_replies_to_a_client_that_does_not_read_are_not_accumulated(proxy)
             break
     assert has_stopped_reading()
     assert [client.read_until() for _ in range(query_count)] == ["TDCZ"] * query_count
+
+
+@pytest.mark.xfail(reason="gateway-data-plane", raises=AssertionError, strict=True)
+def test_invalid_redefinition_in_an_aborted_transaction_is_a_syntax_error(start_proxy):
+    """The replay of the earlier definition fails first, with SQLSTATE 25P02."""
+    messages = build_query("BEGIN; SELECT 1 / 0") + build_parse("invalid", "named") + SYNC
+    steps = [
+        (NAMED_PARSE + SYNC, "1Z"),
+        (messages + build_query("ROLLBACK"), "CE(22012)ZE(42601)ZCZ"),
+    ]
+    assert_replies(start_proxy, steps)
