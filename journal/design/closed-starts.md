@@ -86,3 +86,16 @@ Listing the admitted databases in the gate's file was rejected: each import, cre
 - pgcheck-4's outage is back: a standby that needs WAL before it accepts a login cannot be compared, so the operator decides.
 - Unlisted standbys and restored backups stay closed until the operator removes the gates.
 - A disk from before the rules were gated starts open. It has nothing of this release on it.
+
+## Trial of Debian's layout and an external Patroni
+
+Both were run by hand from the docs, on a machine with a saturated disk.
+
+- **Debian's layout** on 15 and 18, started with `pg_ctl` as `pg_ctlcluster` does: adoption, a move, restarts and removal worked.
+  A rule that names a database and a role is refused, as designed. The gates have absolute paths there, which a copied file keeps.
+- **Patroni** on 18, with `postgresql.pg_hba` and two strictly synchronous instances: the printed command worked unchanged, and
+  closed no running instance. The server reopened after each restart, two switchovers and a crash of both instances.
+- **The removal command was wrong under Patroni**, which restored the gates at the next start. The docs now edit its setting.
+- **The two switchovers took 11 and 14 s** from the promotion to a synchronous standby, so a gateway's login failed with its 10 s
+  timeout. In the first, the standby retried 5 s after the promotion had ended. I guessed that `wal_retrieve_retry_interval = 500ms` would
+  suffice. But in the second, the promotion took 9 s, and the new primary's next reload came 4 s after it. That cause is not known.
