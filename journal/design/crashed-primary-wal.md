@@ -72,8 +72,8 @@ One counterexample was the model's own error: it let a witness reconnect to a pr
 it made the crashed primary wait until no primary ran. The model accepted that, because its superseded primaries always stop. An existing test, which pauses the old primary's Patroni, did not.
 
 **Two instances.** The model also shows that a rewind overwrites the second copy: if the new primary loses its disk during `pg_rewind`, neither instance has the data.
-That was so before. A clone beside the data would close it, but each failover would then stop commits for a whole copy, and need twice the space.
-It is a known issue, with an expected failure in the model.
+That was so before. One of two instances is now cloned beside its data instead, so each crash of such a primary stops commits for a whole copy, and needs twice the space.
+A local copy before the rewind would cost the same space, and would also have to cover the tablespaces. Hard links cannot serve as that copy, because `pg_rewind` writes in place.
 
 ## Tablespaces (L5)
 

@@ -121,15 +121,12 @@ def list_subsets(items):
 class PromotionModel:
     event_kinds = ("write", "checkpoint", "crash", "power_loss", "bad_disk", "supersede")
 
-    def __init__(
-        self, instance_count, removed_rules=(), can_fail_during_rewind=True, checks_recovery=True
-    ):
+    def __init__(self, instance_count, removed_rules=(), checks_recovery=True):
         self.initial_in_sync_sets = (NAMES[:instance_count],)
         self._count = instance_count
         self._synchronous_count = promotion.count_synchronous_standbys(instance_count)
         self._read_quorum_size = promotion.count_read_quorum(instance_count)
         self._rules = set(PromotionRule) - set(removed_rules)
-        self._can_fail_during_rewind = can_fail_during_rewind
         self._checks_recovery = checks_recovery
         self._recoverable_states = set()
         self._build_status = cache(self._build_status)
@@ -260,8 +257,7 @@ class PromotionModel:
             is_unsent = sum(bool(copy and copy.wal == disk.wal) for copy in copies) == 1
             if is_unsent and len(disk.wal) > max(len(state.committed), disk.start_lsn):
                 yield "crash torn", state.put(index, Instance(disk._replace(wal=disk.wal[:-1])))
-        is_rewinding = any(item.copy_source and not item.previous_disk for item in state.instances)
-        if state.has_bad_disk or not disk or (is_rewinding and not self._can_fail_during_rewind):
+        if state.has_bad_disk or not disk:
             return
         state = state._replace(has_bad_disk=True)
         yield "bad_disk empty", state.put(index, Instance(None))
@@ -407,7 +403,7 @@ class PromotionModel:
                 yield "rejoin", self._start_standby(state, index, disk)
                 return
         if has_diverged and (
-            promotion.can_rewind_in_place(peers[source_index], self._count)
+            promotion.can_rewind_in_place(peers[source_index])
             or PromotionRule.REWIND_ONLY_WITH_FOLLOWER not in self._rules
         ):
             yield "rewind", state.put(index, Instance(None, copy_source=copy_source))

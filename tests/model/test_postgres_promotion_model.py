@@ -42,12 +42,11 @@ def test_search_finds_a_violation_without_the_rule(rule):
     ],
 )
 def test_every_short_schedule_keeps_each_commit_and_recovers(instance_count, event_count):
-    model = PromotionModel(instance_count, can_fail_during_rewind=instance_count > 2)
+    model = PromotionModel(instance_count)
     for schedule in list_schedules(model, event_count):
         assert search_schedule(model, schedule).counterexample == [], schedule
 
 
-@pytest.mark.xfail(reason="a rewind overwrites the second copy", strict=True, raises=AssertionError)
 def test_server_of_two_survives_the_loss_of_a_disk_during_a_rewind():
     schedule = parse_schedule("AB", "write, crash A, bad_disk B empty")
     assert search_schedule(PromotionModel(2), schedule).counterexample == []

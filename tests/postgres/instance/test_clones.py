@@ -266,20 +266,21 @@ def run_checkpoint_across_segments(cluster, primary, connection):
 
 def test_rewound_primary_whose_recovery_lacks_wal_is_cloned(create_cluster):
     """pg_rewind needs only the checkpoint's record, but recovery begins at its redo position."""
-    cluster = create_server(create_cluster, 2, wal_keep_size="16MB")
+    cluster = create_server(create_cluster, wal_keep_size="16MB")
     tenant = create_tenant(cluster)
     insert_row(cluster, tenant)
-    primary, standby = get_instances(cluster)
+    primary, *_ = get_instances(cluster)
     with connect_to_instance(cluster, primary) as connection:
         connection.execute("CREATE TABLE filler (id int)")
         wait_until(lambda: run_checkpoint_across_segments(cluster, primary, connection), "a span")
         for _ in range(3):
             connection.execute(WRITE_SEGMENT)
     crash_with_unsent_wal(cluster, primary)
-    promote_standby(cluster, primary)
-    with connect_to_instance(cluster, standby) as connection:
+    new_primary = promote_standby(cluster, primary)
+    insert_row(cluster, tenant)  # The other standby has followed, and needs no earlier WAL.
+    with connect_to_instance(cluster, new_primary) as connection:
         query = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
-        connection.execute(f"{query} WHERE slot_type = 'physical'")
+        connection.execute(f"{query} WHERE slot_type = 'physical' AND NOT active")
         connection.execute("CHECKPOINT")
     read_log = watch_log(primary)
 
@@ -288,5 +289,5 @@ def test_rewound_primary_whose_recovery_lacks_wal_is_cloned(create_cluster):
     expected = f"{primary.name} is not ready"
     wait_until(lambda: "has already been removed" in read_log(), "its recovery lacks WAL")
     assert expected in cluster.run_command("status").stdout
-    assert_instances_have_rows(cluster, tenant, 1)
+    assert_instances_have_rows(cluster, tenant, 2)
     assert "its recovery needs the WAL at" in read_log()

@@ -33,7 +33,7 @@ def files():
 
 
 def create_guard(files, peers):
-    settings = Mock(instances=[SOURCE, Mock()], list_peers=lambda: [SOURCE])
+    settings = Mock(instances=[SOURCE, Mock(), Mock()], list_peers=lambda: [SOURCE])
     programs = find_server_directory(MAJOR_VERSION)
     stamps = TablespaceStamps(files, "owner")
     wal_reader = Mock(read_history=AsyncMock(return_value=""))
@@ -47,7 +47,14 @@ async def test_copied_stamp_is_removed_at_the_first_start(files, is_source_reach
     status = InstanceStatus(
         Installation(0, MAJOR_VERSION),
         files.read_system_identifier(),
-        WalState(is_primary=True, timeline=2, flush_lsn=1, replay_lsn=1, is_verified=True),
+        WalState(
+            is_primary=True,
+            timeline=2,
+            flush_lsn=1,
+            replay_lsn=1,
+            is_verified=True,
+            has_had_follower=True,
+        ),
         tablespace_identities=frozenset([identify_directory(directory) if is_shared else "other"]),
     )
     stamp = get_stamp_file(directory, format_stamp_owner(SOURCE.name, status.system_identifier))

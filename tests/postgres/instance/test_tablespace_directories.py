@@ -60,10 +60,10 @@ def start_with_own_location(instance, directory, monkeypatch):
 
 
 @pytest.fixture
-def cluster(directory, create_cluster, monkeypatch):
+def cluster(request, directory, create_cluster, monkeypatch):
     if os.geteuid() != 0:
         pytest.skip("mounts need root")
-    cluster = create_server(create_cluster, 2)
+    cluster = create_server(create_cluster, getattr(request, "param", 2))
     cluster.stop()
     for instance in list_instances(cluster, "db-0"):
         start_with_own_location(instance, directory, monkeypatch)
@@ -155,11 +155,13 @@ def rejoin_after_divergence(cluster, instance, directory, monkeypatch):
     start_with_own_location(instance, directory, monkeypatch)
 
 
+@pytest.mark.parametrize("cluster", [3], indirect=True)  # One of two instances is never rewound.
 def test_rewound_instance_that_loses_its_data_directory_is_cloned(
     cluster, tenant, directory, monkeypatch
 ):
-    instance, standby = get_instances(cluster)
-    wait_for_stamps(standby)
+    instance, *standbys = get_instances(cluster)
+    for standby in standbys:
+        wait_for_stamps(standby)
     rejoin_after_divergence(cluster, instance, directory, monkeypatch)
     assert_instances_have_rows(cluster, tenant, 1)
     instance.wipe_disk()
@@ -199,8 +201,9 @@ def test_rows_that_a_forced_promotion_discarded_can_be_read(
     assert 'count = "2"' in output
 
 
+@pytest.mark.parametrize("cluster", [3], indirect=True)  # One of two instances is never rewound.
 def test_failover_keeps_another_clusters_directory(cluster, tenant, directory, monkeypatch):
-    instance, _ = get_instances(cluster)
+    instance, *_ = get_instances(cluster)
     (path := create_location(directory / instance.name / "PG_12_201909212") / "table").touch()
 
     rejoin_after_divergence(cluster, instance, directory, monkeypatch)

@@ -158,6 +158,26 @@ def test_clone_without_a_follower_keeps_the_second_copy_of_a_commit(create_clust
     assert_instances_have_rows(cluster, tenant, 1)
 
 
+def test_server_of_two_keeps_the_second_copy_until_it_is_replaced(create_cluster):
+    cluster = create_server(create_cluster, 2)
+    tenant = create_tenant(cluster)
+    primary, standby = get_instances(cluster)
+    insert_row(cluster, tenant)
+    crash_with_unsent_wal(cluster, primary)
+    promote_standby(cluster, primary)
+    reject_replication(cluster, standby)
+    read_log = watch_log(primary)
+    primary.start()
+    wait_until(lambda: "pg_basebackup" in read_log(), f"{primary} tries to clone")
+    assert "a rewind would overwrite" in read_log()
+
+    standby.wipe_disk()
+
+    expire_leader_lock(cluster, standby)
+    standby.start()
+    assert_instances_have_rows(cluster, tenant, 1)
+
+
 def force_promotion(cluster, instance):
     read_log = watch_log(instance)
     instance.start()

@@ -53,7 +53,7 @@ def overflow_subtransactions(batch, connect_primary, *connect_standbys):
 def test_server_under_patroni_gets_a_primary(create_cluster, restarts):
     cluster = create_server(create_cluster)
     tenant = create_tenant(cluster)
-    primary, _, other = instances = get_instances(cluster)
+    primary, offline, other = instances = get_instances(cluster)
     connections = [lambda item=item: connect_to_instance(cluster, item) for item in instances]
     if restarts == "all_with_one_that_answers":
         crash_instances(other)
@@ -70,6 +70,15 @@ def test_server_under_patroni_gets_a_primary(create_cluster, restarts):
         wait_until(lambda: "force-promotion" in read_log(), "the log names the override")
         (primary.data_directory / "force-promotion").touch()
         wait_until(lambda: is_primary_instance(cluster, primary), f"{primary} is promoted")
+    elif restarts == "all_with_one_that_answers":
+        # Until `offline` reports its position, `other` could copy the WAL and be promoted instead.
+        expire_leader_lock(cluster, primary)
+        read_log = watch_log(primary)
+        primary.start()
+        wait_until(lambda: "data_is_unchecked" in read_log(), f"{primary} offers its WAL")
+        read_log = watch_log(offline)
+        offline.start()
+        wait_until(lambda: "promotion_waits_for_peers" in read_log(), f"{offline} has a position")
     cluster.start()
 
     assert_instances_have_rows(cluster, tenant, 1)

@@ -103,9 +103,8 @@ def test_two_empty_peers_are_witnesses_only_if_the_candidate_has_what_they_gave_
 
 def test_intact_data_is_given_up_only_once_two_instances_have_its_commits():
     primary = create_status(100, is_primary=True)
-    assert not can_rewind_in_place(primary, 3)
-    assert can_rewind_in_place(create_status(100, has_had_follower=True), 3)
-    assert can_rewind_in_place(primary, 2)
+    assert not can_rewind_in_place(primary)
+    assert can_rewind_in_place(create_status(100, has_had_follower=True))
     assert can_erase_before_clone((1, 50), 1, [primary, create_status(50, is_streaming=True)])
     assert not can_erase_before_clone((1, 60), 1, [primary, create_status(50, is_streaming=True)])
     assert not can_erase_before_clone((1, 50), 1, [primary, create_status(50)])

@@ -183,7 +183,7 @@ class DataGuard:
         wal = self.unchecked_wal
         if self.tablespace_problem or wal is None:
             self.clone_reason = self.tablespace_problem or "its WAL lacks its last checkpoint"
-        elif not await self._check_history(sql_address, wal):
+        elif not await self._allows_rewind(sql_address, wal):
             return False
         elif path := await self._check_pages(wal):
             self.clone_reason = f"{path} has a page after its WAL's end, {format_lsn(wal.end_lsn)}"
@@ -192,10 +192,12 @@ class DataGuard:
             return True
         return False
 
-    async def _check_history(self, sql_address: str, wal: UncheckedWal | None) -> bool:
-        """Return whether the primary's history allows a rewind. `wal` is None without a crash."""
+    async def _allows_rewind(self, sql_address: str, wal: UncheckedWal | None) -> bool:
+        """Return whether a rewind may follow, or else set `clone_reason`. `wal` is from a crash."""
         history = await self._wal_reader.read_history(sql_address)
-        if wal and not can_rewind_wal(wal, parse_history(history)):
+        if len(self._settings.instances) == 2:
+            self.clone_reason = "a rewind would overwrite the only other copy of the data"
+        elif wal and not can_rewind_wal(wal, parse_history(history)):
             self.clone_reason = "its WAL lacks records that it had sent as the primary"
         elif has_missed_forced_promotion(self.files, history):
             wal_files = await self.open_wal_files()
@@ -263,7 +265,7 @@ class DataGuard:
             peers = await self._probe_peers()
             if not self.is_replaceable_from(address, peers):
                 refusal_count += 1
-            elif not await self._check_history(address, self.files.read_rewind_marker()):
+            elif not await self._allows_rewind(address, self.files.read_rewind_marker()):
                 return False
             elif self._can_rewind_in_place(address, peers):
                 self._begin_rewind(peers)
@@ -280,7 +282,7 @@ class DataGuard:
 
     def _can_rewind_in_place(self, sql_address: str, peers: PeerStatuses) -> bool:
         (source,) = (status for peer, status in peers.items() if peer.sql_address == sql_address)
-        return can_rewind_in_place(source, len(self._settings.instances))
+        return can_rewind_in_place(source)
 
     def _begin_rewind(self, peers: PeerStatuses) -> None:
         if source := find_clone_source(peers):

@@ -160,12 +160,9 @@ def has_all_commits(
     return source.wal.timeline >= timeline or follower_count > instance_count // 2
 
 
-def can_rewind_in_place(source: InstanceStatus, instance_count: int) -> bool:
-    """Return whether pg_rewind may overwrite an instance's data with that of `source`.
-
-    A second instance must have its commits, if the server has a third one.
-    """
-    return instance_count == 2 or bool(source.wal and source.wal.has_had_follower)
+def can_rewind_in_place(source: InstanceStatus) -> bool:
+    """Return whether a standby has the commits of `source`, so that a third copy is spare."""
+    return bool(source.wal and source.wal.has_had_follower)
 
 
 def bound_confirmed_commits(
