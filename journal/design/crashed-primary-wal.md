@@ -46,8 +46,11 @@ At that rate a server of 20 million files needs about half an hour, and longer f
 
 pgfault-13 had rejected the page check, because an index build writes pages before their WAL. That false alarm now costs a clone, and no evidence.
 
-**What remains in case 4.** No other instance is in sync then: each is empty, on another timeline, or behind the retained WAL. Damage to the primary is a second bad
-disk, and the result is that of a single PostgreSQL instance, less what the page check finds.
+**What remains in case 4 (L11).** No other instance can replay the WAL then: each is empty, on an earlier timeline, or behind the retained WAL. If the primary's WAL
+is damaged, a change without an LSN can survive, such as a truncation by `VACUUM`. No commit is lost. The first draft called that a second bad disk, but a second reader showed that the other disks
+can be intact: no standby has followed the promotion yet, or none has streamed for the whole retained WAL. So the known issue stays in this narrow form, with an expected failure in the model.
+Copying the WAL across timelines would close the first of these, except if every standby has diverged. Waiting for an operator would close all of them, but would also stop a
+server whose primary is intact and whose standby's disk is old.
 
 ## The model
 

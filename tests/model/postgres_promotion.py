@@ -121,13 +121,16 @@ def list_subsets(items):
 class PromotionModel:
     event_kinds = ("write", "checkpoint", "crash", "power_loss", "bad_disk", "supersede")
 
-    def __init__(self, instance_count, removed_rules=(), checks_recovery=True):
+    def __init__(
+        self, instance_count, removed_rules=(), checks_recovery=True, trusts_sole_holder=True
+    ):
         self.initial_in_sync_sets = (NAMES[:instance_count],)
         self._count = instance_count
         self._synchronous_count = promotion.count_synchronous_standbys(instance_count)
         self._read_quorum_size = promotion.count_read_quorum(instance_count)
         self._rules = set(PromotionRule) - set(removed_rules)
         self._checks_recovery = checks_recovery
+        self._trusts_sole_holder = trusts_sole_holder
         self._recoverable_states = set()
         self._build_status = cache(self._build_status)
         self.generate_steps = cache(self.generate_steps)
@@ -334,10 +337,14 @@ class PromotionModel:
         return disk.residue is not Residue.PAGE or PromotionRule.CHECK_PAGES not in self._rules
 
     def _generate_start(self, state, index):
-        """The data of an instance that no other is in sync with is as good as a single one's."""
+        """With `trusts_sole_holder`, the known issue L11 is no violation."""
         disk = state.instances[index].disk
         if self._passes_page_check(disk):
-            if disk.residue is Residue.FILE and self._is_alone(state, index):
+            if (
+                disk.residue is Residue.FILE
+                and self._trusts_sole_holder
+                and self._is_alone(state, index)
+            ):
                 disk = disk._replace(residue=None)
             yield "start", self._start_standby(state, index, disk)
 

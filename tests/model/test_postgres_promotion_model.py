@@ -50,3 +50,10 @@ def test_every_short_schedule_keeps_each_commit_and_recovers(instance_count, eve
 def test_server_of_two_survives_the_loss_of_a_disk_during_a_rewind():
     schedule = parse_schedule("AB", "write, crash A, bad_disk B empty")
     assert search_schedule(PromotionModel(2), schedule).counterexample == []
+
+
+@pytest.mark.xfail(reason="L11", strict=True, raises=AssertionError)
+def test_primary_that_no_standby_has_followed_keeps_no_change_of_its_damaged_wal():
+    model = PromotionModel(3, checks_recovery=False, trusts_sole_holder=False)
+    schedule = parse_schedule("ABC", "crash A, write B, bad_disk B damaged")
+    assert search_schedule(model, schedule).counterexample == []

@@ -19,4 +19,4 @@ page without its file's modification time. Cloning every crashed primary would c
 **Test.** `test_old_primary_whose_pages_are_ahead_of_its_damaged_wal_is_cloned` in
 tests/postgres/instance/test_clones.py, and tests/postgres/instance/test_wal_damage.py.
 
-**Outcome.** Fixed. The stored flush position is gone: a crashed primary always rejoins by the page check and a rewind, or by a clone. See [the design](../../design/crashed-primary-wal.md).
+**Outcome.** The stored flush position is gone: a crashed primary rejoins by the page check and a rewind, or by a clone. A remainder needs a primary whose WAL no standby can replay. See [the design](../../design/crashed-primary-wal.md).

@@ -149,6 +149,7 @@ def test_clone_without_a_follower_keeps_the_second_copy_of_a_commit(create_clust
     wait_until(lambda: "waits_for_a_follower" in read_log(), f"{primary} needs a rewind")
     reject_replication(cluster, candidate)
     wait_until(lambda: "pg_basebackup" in read_log(), f"{primary} tries to clone")
+    assert "no other standby has followed" in cluster.run_command("status", "--json").stdout
 
     candidate.wipe_disk()
 
