@@ -35,3 +35,7 @@ workers made every test more expensive. Two smaller costs remain: structlog impo
 
 The first recording ran 36 tests at once at a low priority, beside other work, with 100 to 160 runnable tasks on 32 cores. None of its 4,600 tests failed
 because of timing. A later run of that kind found a real fault: `server remove` gave `DROP DATABASE` 10 s, and then left a template behind.
+
+In a third such run, five tests failed within five minutes, while the kernel reported a process that had waited 180 s for writeback. The stand-in server
+calls `syncfs`, which writes out every other test's files too, and the PostgreSQL tests create thousands each second. So the PostgreSQL tests now run before the others.
+A file system for each worker would isolate them fully, but needs root.

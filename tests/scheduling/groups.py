@@ -6,10 +6,15 @@ from tests.scheduling.costs import get_file_name
 
 MAX_GROUP_SECONDS = 120
 """Each group of a file starts the file's shared cluster again, but can run on another worker."""
+FIRST_DIRECTORY = "tests/postgres/"
+"""The stand-in server calls `syncfs`, which would also wait for all files of these tests."""
 
 
 def build_groups(test_ids, costs):
-    """Returns lists of adjacent tests of one file, with the longest group first."""
+    """Returns lists of adjacent tests of one file, in the order in which they should start.
+
+    The groups of `FIRST_DIRECTORY` precede the others. In each part, the longest group is first.
+    """
     groups = []
     for _, file_test_ids in itertools.groupby(test_ids, get_file_name):
         group_seconds = float("inf")
@@ -20,4 +25,9 @@ def build_groups(test_ids, costs):
                 group_seconds = 0
             groups[-1].append(test_id)
             group_seconds += seconds
-    return sorted(groups, key=lambda group: -sum(costs.get_cost(name).seconds for name in group))
+
+    def get_rank(group):
+        seconds = sum(costs.get_cost(test_id).seconds for test_id in group)
+        return not group[0].startswith(FIRST_DIRECTORY), -seconds
+
+    return sorted(groups, key=get_rank)

@@ -25,6 +25,12 @@ def test_groups_keep_every_test_and_start_with_the_longest(tmp_path):
     assert groups == [["c::1"], ["a::1", "a::2"], ["a::3"], ["b::1"], ["c::2"]]
 
 
+def test_postgres_tests_precede_longer_ones(tmp_path):
+    seconds_by_test = {"tests/faults/a::1": 100, "tests/postgres/b::1": 5}
+    groups = build_groups(seconds_by_test, build_table(tmp_path, seconds_by_test))
+    assert groups == [["tests/postgres/b::1"], ["tests/faults/a::1"]]
+
+
 def measure_hold(path, count):
     with FileSemaphore(path, 5).hold_units(count):
         start_time = time.monotonic()
