@@ -54,18 +54,26 @@ the same catalogs as one with a missed rotation. The first must move and the sec
 |---|---|
 | No database of the target uses the role | It gets the source's hash, as before. That is each rebuilt or new server. |
 | The stored password matches both hashes | The move keeps both. |
-| The login administers or observes all databases on both servers | Its name and access are compared, but not its password. |
+| The login has server-wide rights on both servers, and they cover its access on the target | Its name and access are compared, but not its password. |
 | None | Refused, until one `role password` or `role sync` for the role |
 
-The third row is an assumption. A backup, monitoring or provisioning role usually has its own hash on each server, and
-its password there already reads each database's rows or statements, or sets the passwords of their owners. A superuser is the same
+A backup, monitoring or provisioning role usually has its own hash on each server. For `REPLICATION` and `pg_read_all_data` the third row
+is an assumption, because the target's password already reads each database's rows. A superuser is the same
 case, as is `CREATEROLE` before version 16. My first version also exempted a login that had `CREATEROLE` on a source of version 15
 from every comparison. An existing test showed another customer's namesake reading through a plain membership, so only what it
 administers on the target is exempt.
 
-A second reader, a model, accepted that assumption only for superusers, `REPLICATION`, `pg_read_all_data`, and `CREATEROLE` before version 16. `pg_monitor` and
-`pg_read_all_stats` read no rows, and from version 16 `CREATEROLE` gives nothing without `ADMIN OPTION`. The check skips such a login's password even if it
-reaches the rows through an ordinary grant, so that remainder of W8 stays a known issue. The reader found it by reading, and ran nothing.
+I then exempted each login with `CREATEROLE` or `pg_monitor`, although neither right reads a row. A second reader found that an old password
+could thus use an ordinary grant. On real servers, a login with `CREATEROLE` was not refused for a grant to `PUBLIC`. The hash check of the
+carried roles already refused the direct grants and the group that I tried. `has_only_server_wide_access` now requires that the right covers each data role:
+
+| Right | Covers | Why |
+|---|---|---|
+| `CREATEROLE` | The roles that it administers, also through a group, and `PUBLIC` if they include the owner | A provisioning role administers each owner that it has created. |
+| `pg_read_all_stats` | `PUBLIC` and the predefined monitoring roles | Otherwise one grant to `PUBLIC` blocks a move for each monitoring role, even after `--restrict`, which keeps its `CONNECT`. |
+
+An old password of such a login can still use what these rows cover. That is a remainder and not an assumption, and
+`test_password_exemption.py` has its expected failure.
 
 ## The target's own tenants
 
@@ -80,6 +88,10 @@ exactly those that the same grant produces just after the move, or before any `C
 
 A second reader, a model, checked that step, and noted that the age is a choice of cost and no impossibility. It accepted the case as
 [an assumption](../../docs/guarantees.md#what-postgresql-does-without-a-move) only with the real bound, which is 17 minutes for 4,000 tenants.
+
+`test_resident_check.py` has the case as an expected failure. Without the cache, each move that adds a login
+opens a session in each such tenant: 4,000 sessions of up to 24 ms, while other changes of roles wait. The tuple counters of `pg_stat_database` cannot invalidate
+it, because they are flushed late and change with ordinary writes. An exact invalidation needs an event trigger in each tenant, or decoding of the WAL.
 
 ## What was removed
 

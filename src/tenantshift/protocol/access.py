@@ -29,6 +29,9 @@ _CAUSES = {
     LARGE_OBJECT_ROLE: "lo_compat_privileges",
 }
 _SERVER_WIDE_ATTRIBUTES = frozenset(("CREATEROLE", "REPLICATION"))
+_MONITORING_GRANTEES = frozenset(
+    (PUBLIC, "pg_monitor", "pg_read_all_settings", "pg_read_all_stats", "pg_stat_scan_tables")
+)
 
 
 class RoleNode(Struct, frozen=True, array_like=True):
@@ -61,11 +64,25 @@ class LoginRights(NamedTuple):
     usable: set[str]  # also those that need SET ROLE
     attributes: set[str]  # its own, and BYPASSRLS if one of `usable` has it
     is_unrestricted: bool
+    administered: set[str]  # those of `usable` that it reaches through an ADMIN OPTION
 
     @property
     def is_server_wide(self) -> bool:
-        """Whether the login administers or observes its server, and so has its own password."""
+        """Whether the login administers or observes its server."""
         return bool(self.attributes & _SERVER_WIDE_ATTRIBUTES or self.usable & OBSERVER_ROLES)
+
+    def has_only_server_wide_access(self, boundary: Boundary) -> bool:
+        """Whether backup, monitoring or provisioning rights cover each of its data roles."""
+        if "REPLICATION" in self.attributes or "pg_read_all_data" in self.usable:
+            return True
+        covered = set(DATA_ROLES)
+        if "pg_read_all_stats" in self.usable:
+            covered |= _MONITORING_GRANTEES
+        if "CREATEROLE" in self.attributes:
+            covered |= self.administered
+            if self.administered & boundary.grantors:
+                covered.add(PUBLIC)
+        return self.usable & boundary.data_roles <= covered
 
     def can_connect(self, boundary: Boundary) -> bool:
         return bool(self.inherited & boundary.connectors or self.usable & boundary.grantors)
@@ -151,6 +168,7 @@ class RoleGraph:
             usable,
             {*self.nodes[login].attributes, *bypass},
             any(node.is_unrestricted for node in nodes),
+            self._collect_groups(self._collect_groups(administered, "SET"), "INHERIT"),
         )
 
     def _compute_member_rights(self, login: str) -> LoginRights:
@@ -193,7 +211,11 @@ class RoleGraph:
                 return describe_gain(name, min(gained), "the tenant", is_restrictable)
             if gained:  # Version 15 does not store the membership of a role's creator.
                 gained &= self._compute_member_rights(name).collect_access(boundary)
-            if reader.is_server_wide and rights.is_server_wide and not gained:
+            if (
+                reader.is_server_wide
+                and not gained
+                and rights.has_only_server_wide_access(boundary)
+            ):
                 continue
             if conflict := _compare_passwords(name, self.nodes[name], reader, equal_passwords):
                 return conflict

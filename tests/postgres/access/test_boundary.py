@@ -267,6 +267,24 @@ def test_revoked_login_gains_no_access_even_through_a_third_server(
     assert can_read(cluster, TARGET, tenant.name, role)
 
 
+@pytest.mark.parametrize(
+    ("right", "grantee"), [("CREATEROLE", "PUBLIC"), ("IN ROLE pg_monitor", "{0}_readers")]
+)
+def test_server_wide_right_does_not_hide_an_old_password(cluster, tenant, right, grantee):
+    role = f"{tenant.name}_staff"
+    for server in (SOURCE, TARGET):
+        tenant.execute(server, f"CREATE ROLE {role} {LOGIN} {right}")
+        tenant.execute(server, f"CREATE ROLE {{0}}_readers ROLE {role}")
+    execute_in_database(tenant, f"REVOKE ALL ON note FROM PUBLIC; GRANT ALL ON note TO {grantee}")
+    tenant.execute(SOURCE, f"ALTER ROLE {role} PASSWORD 'second'")
+
+    tenant.assert_refusal_is_announced(f"role sync {role}")
+    cluster.run_json("role", "sync", role, f"--from={SOURCE}")
+    tenant.move()
+    reads = [can_read(cluster, TARGET, tenant.name, role, p) for p in ("first", "second")]
+    assert reads == [False, True]
+
+
 def test_reader_of_all_data_that_only_the_target_has_is_refused(cluster, tenant):
     execute_in_database(tenant, "REVOKE SELECT ON note FROM PUBLIC")
     tenant.execute(TARGET, f"CREATE ROLE {{0}}_reports {LOGIN} IN ROLE pg_read_all_data")
