@@ -76,6 +76,8 @@ def test_revoked_member_with_createrole_regains_no_access(tenant, revocation):
     create_group(tenant)
     tenant.execute(SOURCE, "ALTER ROLE {0}_user CREATEROLE; GRANT {0}_readers TO {0}_user")
     tenant.execute(TARGET, f"CREATE ROLE {{0}}_user CREATEROLE {LOGIN}")
+    tenant.assert_refusal_is_announced("role sync {0}_user")
+    tenant.cluster.run_json("role", "sync", f"{tenant.name}_user", f"--from={SOURCE}")
     for server in (TARGET, SOURCE, TARGET):
         tenant.move(server)
     tenant.execute(TARGET, revocation)
