@@ -89,3 +89,8 @@ from after the deletion, every server that stored it has pruned or erased it, an
 This one is a limit of the design and not an impossibility: permanent tombstones on every server would remove it, at a size that grows without bound.
 
 A second reader, a model, checked these three arguments. Each of the first two, L7 and L15, is now [an assumption](../../docs/guarantees.md#faults-that-leave-no-evidence). The reader rejected the third, because it is no proof, so W14 stays a known issue.
+
+## Simulation
+
+After the change, 2,200 new schedules had no violation: 1,200 with random faults, 250 with a rollback, 150 with autonomous servers, 150 with a declared loss, and 450 in which
+the catalog and a server roll back together. The last two kinds are new, and each fails without its rule (`tests/simulation/test_losses.py`).

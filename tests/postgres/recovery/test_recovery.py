@@ -126,7 +126,13 @@ def test_server_that_accepts_no_login_can_be_declared_lost(cluster):
         wait_until(lambda: fetch_value(connection, query, load_time), "the rule is loaded")
     wait_until(lambda: not cluster.get_servers()["db-0"]["healthy"], "db-0 is unhealthy")
 
-    result = cluster.run_command("server", "declare-lost", "db-0", "--yes")
+    declaration = ("server", "declare-lost", "db-0", "--yes")
+    endpoints = cluster.get_endpoints()  # A local command stops the instance itself.
+    remote = ("--api-url", endpoints.orchestrator_urls[0], "--token", endpoints.admin_token)
+    refusal = cluster.run_command(*declaration, *remote, "--powered-off")
+    assert "is not powered off" in refusal.stderr
+
+    result = cluster.run_command(*declaration)
 
     assert result.returncode == 0, result.stderr
     assert not asyncio.run(probe_postgres("127.0.0.1", port))

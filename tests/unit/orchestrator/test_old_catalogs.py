@@ -325,7 +325,10 @@ async def test_latest_disks_serve_after_a_run_with_empty_directories(
     for name in ("db-1-2", "db-1-0"):
         replace_disk(region, name, disks[name])
         await asyncio.sleep(20)
-    if not (await region.wait_for_server("db-1")).healthy:
+    is_leading = (await region.wait_for_server("db-1")).healthy
+    if not (has_backup and restart_count):  # There it depends on the order of the heartbeats.
+        assert is_leading == bool(restart_count)
+    if not is_leading:
         await region.call_with_core(accept_server_rollback, "db-1")
     await region.wait_for_tenant("t1", server="db-1")
     await region.check_value("t1")
