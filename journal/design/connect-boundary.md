@@ -73,7 +73,8 @@ carried roles already refused the direct grants and the group that I tried. `has
 | `pg_read_all_stats` | `PUBLIC` and the predefined monitoring roles | Otherwise one grant to `PUBLIC` blocks a move for each monitoring role, even after `--restrict`, which keeps its `CONNECT`. |
 
 An old password of such a login can still use what these rows cover. That is a remainder and not an assumption, and
-`test_password_exemption.py` has its expected failure.
+`test_password_exemption.py` has its expected failure. The second reader, a model, accepted the assumption for superusers, `REPLICATION`,
+`pg_read_all_data`, and `CREATEROLE` before version 16.
 
 ## The target's own tenants
 
