@@ -18,10 +18,10 @@ from tenantshift.orchestrator.api.dispatch import encode_errors
 from tenantshift.orchestrator.core.leases import LEASE_TIMEOUT_SECONDS
 from tenantshift.protocol.admin import TenantDeletion, TenantView
 from tenantshift.protocol.errors import (
+    OutcomeUnknownError,
     PreconditionRequiredError,
     RefusedError,
     StaleRevisionError,
-    UnavailableError,
 )
 from tenantshift.runtime.admin_client import AdminClient
 from tenantshift.runtime.admin_transport import HttpTransport
@@ -132,7 +132,7 @@ def test_late_request_is_refused_if_another_has_overtaken_it(cluster, overtaking
     with (
         mock.patch.object(client, "find_live_url", return_value=client.urls[0]),
         mock.patch("http.client.HTTPConnection.request", side_effect=TimeoutError) as held,
-        pytest.raises(UnavailableError),
+        pytest.raises(OutcomeUnknownError),
     ):
         client.call("PATCH", path, TenantView, {"pinned": False}, deadline=time.monotonic())
     cluster.run_json("tenant", "pin", other)

@@ -80,6 +80,7 @@ def test_revoked_member_with_createrole_regains_no_access(tenant, revocation):
     tenant.cluster.run_json("role", "sync", f"{tenant.name}_user", f"--from={SOURCE}")
     for server in (TARGET, SOURCE, TARGET):
         tenant.move(server)
+    assert can_read(tenant.cluster, TARGET, tenant.name, f"{tenant.name}_user")
     tenant.execute(TARGET, revocation)
 
     tenant.move(SOURCE)
