@@ -88,7 +88,8 @@ a new result. An arriving login can thus gain access through a grant to `PUBLIC`
 exactly those that the same grant produces just after the move, or before any `CREATE ROLE` with no move involved.
 
 A second reader, a model, checked that step, and noted that the age is a choice of cost and no impossibility. It accepted the case as
-[an assumption](../../docs/guarantees.md#what-postgresql-does-without-a-move) only with the real bound, which is 17 minutes for 4,000 tenants.
+an assumption only with the real bound, which is 17 minutes for 4,000 tenants. Because a fix exists in principle, the case is now
+[known issue W19](../../docs/known-issues.md#wrong-answers-and-access) instead.
 
 `test_resident_check.py` has the case as an expected failure. Without the cache, each move that adds a login
 opens a session in each such tenant: 4,000 sessions of up to 24 ms, while other changes of roles wait. The tuple counters of `pg_stat_database` cannot invalidate

@@ -18,5 +18,6 @@ A region announces itself with each lookup, and the receiver stores that before 
 
 **Remainder.** A catalog can lose the stored list. A running orchestrator still remembers it, and the next lookup stores it again. A duplicate therefore needs a catalog loss, and a restart of the
 orchestrator with flags from before the region, between two of that region's creations. A periodic announcement would only shorten that window.
+`test_rebuilt_catalog_refuses_a_name_of_a_region_that_was_added_later` is its expected failure.
 
 **Tests.** `tests/operator/test_regions.py`, `tests/unit/orchestrator/test_name_reservations.py`, `tests/postgres/adoption/test_names_across_regions.py`.

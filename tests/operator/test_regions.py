@@ -151,3 +151,25 @@ def test_api_refuses_a_name_of_a_region_that_was_added_later(create_cluster):
     cluster.get_process("orchestrator-us-0").kill()
     cluster.run_json("region", "forget", "us", "--region=eu")
     cluster.run_json("tenant", "create", "acme", "--region=eu")
+
+
+@pytest.mark.xfail(reason="W15", raises=AssertionError, strict=True)
+def test_rebuilt_catalog_refuses_a_name_of_a_region_that_was_added_later(create_cluster):
+    cluster = create_cluster(servers=SERVERS[:1], orchestrator_count=1, app_server_count=0)
+    orchestrator = cluster.get_process("orchestrator-eu-0")  # Keeps the flags of this start.
+    (catalog,) = cluster.get_processes("catalog")
+    fleet = tomllib.loads(cluster.fleet_file.read_text())
+    write_fleet_file(cluster.fleet_file, fleet | {"servers": SERVERS[::2]})
+    cluster.start()
+    cluster.run_json("tenant", "create", "acme", "--region=us")
+
+    orchestrator.kill()
+    catalog.kill()
+    catalog.wipe_disk()
+    catalog.start()
+    orchestrator.start()
+    command = ("tenant", "create", "other", "--region=eu", "--server=eu-0")
+    wait_until(lambda: cluster.run_command(*command).returncode == 0, "region eu creates a tenant")
+
+    body = {"tenants": [{"name": "acme", "server": "eu-0"}]}
+    assert cluster.create_admin_client("eu").send_request("POST", "/v1/tenants", body)["errors"]

@@ -348,7 +348,6 @@ def test_member_of_a_shared_group_on_one_server_gains_no_access(cluster, tenant,
 
 @pytest.mark.parametrize("target_password", ["first", "another"])
 def test_stored_password_shows_whether_only_the_salts_differ(cluster, tenant, target_password):
-    """adoption-3."""
     query = "SELECT rolpassword FROM pg_authid WHERE rolname = '{0}'"
     tenant.execute(TARGET, f"CREATE ROLE {{0}} LOGIN PASSWORD '{target_password}'")
     other = create_private_tenant(cluster, TARGET, tenant.owner)
@@ -372,7 +371,6 @@ def test_stored_password_shows_whether_only_the_salts_differ(cluster, tenant, ta
 
 
 def test_created_tenant_accepts_an_owner_whose_hash_has_another_salt(cluster, tenant):
-    """adoption-3."""
     name = f"{tenant.name}-new"
     tenant.assert_can_read()
     tenant.execute(TARGET, f"CREATE ROLE {{0}} {LOGIN}")

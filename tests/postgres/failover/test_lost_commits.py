@@ -68,7 +68,11 @@ def test_etag_does_not_recur_after_an_asynchronous_promotion(create_cluster, clo
     assert not lost_etags & later_etags
 
 
-@pytest.mark.xfail(reason="history-7", strict=True, raises=AssertionError)
+@pytest.mark.xfail(
+    reason="assumption in docs/guarantees.md: a signal ends a commit's wait",
+    strict=True,
+    raises=AssertionError,
+)
 def test_commit_that_pg_cancel_backend_ends_stays_invisible_without_its_quorum(create_cluster):
     cluster = create_server(create_cluster, 2)
     tenant = create_tenant(cluster)

@@ -185,7 +185,10 @@ def test_promoted_old_disk_is_quarantined_although_its_standbys_were_cloned(clus
     wait_until(lambda: count_rows(primary) == 0, "the database is open")
 
 
-@pytest.mark.xfail(reason="pgfault-1: no disk or report has the commit", raises=AssertionError)
+@pytest.mark.xfail(
+    reason="assumption in docs/guarantees.md: an old disk is opened without an agent",
+    raises=AssertionError,
+)
 def test_old_disk_is_not_served_if_its_standbys_were_cloned_before_any_report(cluster, instances):
     primary, *standbys = instances
     lose_commit(cluster, primary, standbys[0])

@@ -64,7 +64,11 @@ def test_agents_do_not_leave_a_primary_that_can_still_commit(promoted_server):
     assert read_note(lambda: primary.connect("acme")) == "old"
 
 
-@pytest.mark.xfail(reason="journal 15, docs 13", strict=True, raises=AssertionError)
+@pytest.mark.xfail(
+    reason="assumption in docs/guarantees.md: a direct connection to a superseded primary",
+    strict=True,
+    raises=AssertionError,
+)
 def test_direct_client_reads_no_old_row_from_a_superseded_primary(promoted_server):
     _, primary, standby = promoted_server
     with standby.connect("acme") as connection:

@@ -443,7 +443,10 @@ def test_cancelled_commit_that_a_promotion_loses_is_not_acknowledged(
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(reason="cancelled-commits", raises=AssertionError)
+@pytest.mark.xfail(
+    reason="assumption in docs/guarantees.md: a commit starts as a cancel request arrives",
+    raises=AssertionError,
+)
 def test_commit_that_starts_as_its_cancel_request_is_delivered_stays_invisible(create_cluster):
     cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 2}, app_server_count=0)
     with (

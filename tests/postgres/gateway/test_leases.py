@@ -205,6 +205,14 @@ def test_clients_are_served_without_agents(cluster, tenant):
             assert fetch_value(later_client, "SELECT 1") == 1
 
 
+@pytest.mark.xfail(reason="O9", raises=psycopg.OperationalError, strict=True)
+def test_first_login_of_a_tenant_succeeds_without_agents(cluster, tenant):
+    url = cluster.get_tenants()[tenant]["connection_url"]
+    kill_processes(*list_agents(cluster, "db-0"))
+    with psycopg.connect(url, password=get_password(cluster)) as client:
+        assert fetch_value(client, "SELECT 1") == 1
+
+
 def test_clients_of_a_healthy_primary_outlast_a_paused_gateway(cluster, tenant):
     with contextlib.closing(connect_to_tenant(cluster, tenant)) as connection:
         with pause_processes(find_fault_targets(cluster, "gateway")):

@@ -15,7 +15,11 @@ from tests.postgres.support.connections import (
 )
 
 
-@pytest.mark.xfail(reason="docs 17", strict=True, raises=AssertionError)
+@pytest.mark.xfail(
+    reason="assumption in docs/guarantees.md: a tenant's own statements create files",
+    strict=True,
+    raises=AssertionError,
+)
 def test_ddl_does_not_exceed_the_file_budget(create_cluster):
     file_budget = 2500
     cluster = create_postgres_cluster(

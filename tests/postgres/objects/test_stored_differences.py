@@ -95,7 +95,9 @@ def accept_difference(servers, pair, name):
         + "ALTER DATABASE :database SET random_page_cost = 1000",
         pytest.param(
             REPLACED_FUNCTION,
-            marks=pytest.mark.xfail(reason="journal 14: additional GIN entries", strict=True),
+            marks=pytest.mark.xfail(
+                reason="assumption in docs/guarantees.md: additional GIN entries", strict=True
+            ),
         ),
     ],
     ids=[

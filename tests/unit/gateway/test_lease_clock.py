@@ -17,7 +17,12 @@ from tenantshift.protocol.types import ServerEndpoint
     [
         False,
         pytest.param(
-            True, marks=pytest.mark.xfail(reason="journal 16", strict=True, raises=AssertionError)
+            True,
+            marks=pytest.mark.xfail(
+                reason="assumption in docs/guarantees.md: a suspended monotonic clock",
+                strict=True,
+                raises=AssertionError,
+            ),
         ),
     ],
 )

@@ -178,3 +178,13 @@ async def test_declared_loss_completes_a_catalog_that_was_lost_twice(region):
     await declare_lost(region, "db-2")
 
     await region.write_value()
+
+
+@pytest.mark.xfail(reason="O36", raises=AssertionError, strict=True)
+@simulate
+async def test_status_names_a_server_that_the_rebuilt_catalog_lacks(region):
+    await lose_catalog(region, "db-2")
+
+    view = await region.wait_for("region_admin.get_region", recovery_reason=None)
+
+    assert "db-2" in "\n".join(f"{item.message}: {item.next_step}" for item in view.problems)

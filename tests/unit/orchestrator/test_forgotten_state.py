@@ -90,7 +90,11 @@ async def test_operator_can_waive_the_confirmation_of_a_server_that_is_down(regi
     await region.wait_for_tenant("t0", server="db-1")
 
 
-@pytest.mark.xfail(reason="ledger-1", strict=True, raises=AssertionError)
+@pytest.mark.xfail(
+    reason="assumption in docs/guarantees.md: no disk knows the target",
+    strict=True,
+    raises=AssertionError,
+)
 @simulate
 async def test_source_holds_its_copy_although_no_disk_knows_the_target(region):
     for index in (1, 2):

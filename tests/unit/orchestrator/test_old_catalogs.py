@@ -207,7 +207,15 @@ async def test_history_lists_every_server_until_its_entries_expire(region):
 @pytest.mark.parametrize("replica_count", [3])
 @pytest.mark.parametrize(
     "restarts_orchestrators",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="journal 7", strict=True))],
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                reason="assumption in docs/guarantees.md: force-start with old disks", strict=True
+            ),
+        ),
+    ],
 )
 @simulate
 async def test_forced_start_with_an_old_catalog_and_an_old_member_loses_no_write(

@@ -35,7 +35,15 @@ async def test_old_disk_is_refused_until_the_latest_one_returns(region):
 
 @pytest.mark.parametrize(
     "is_report_late",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="history-8", strict=True))],
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                reason="assumption in docs/guarantees.md: unreported writes", strict=True
+            ),
+        ),
+    ],
 )
 @simulate
 async def test_no_old_value_is_read_before_the_quarantine(region, is_report_late):
@@ -73,7 +81,7 @@ async def test_late_report_quarantines_the_server_unless_the_loss_was_accepted(r
     await region.wait_for_server("db-0", healthy=True, state="active")
 
 
-@pytest.mark.xfail(reason="history-8", strict=True)
+@pytest.mark.xfail(reason="assumption in docs/guarantees.md: unreported writes", strict=True)
 @simulate
 async def test_old_disk_is_refused_after_the_routers_have_restarted_too(region):
     snapshot = await write_unobserved(region)

@@ -91,7 +91,7 @@ async def test_tenant_that_returns_is_inspected_again(monkeypatch):
         await target.check_new_login()
 
 
-@pytest.mark.xfail(reason="cached grants to PUBLIC", raises=pytest.fail.Exception, strict=True)
+@pytest.mark.xfail(reason="W19", raises=pytest.fail.Exception, strict=True)
 async def test_large_target_sees_each_new_grant(monkeypatch):
     target = Target(monkeypatch, residents.UNCACHED_DATABASE_COUNT + 1)
     await target.check_new_login()

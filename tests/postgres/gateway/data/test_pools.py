@@ -56,6 +56,16 @@ def test_session_gets_a_new_backend(proxy):
     assert fetch_value(second, "SHOW application_name") == "web"
 
 
+@pytest.mark.xfail(reason="M17", raises=psycopg.errors.InvalidParameterValue, strict=True)
+def test_client_sets_temp_buffers_after_another_has_used_a_temporary_table(proxy):
+    tenant = proxy.create_tenant("transaction")
+    first, second = proxy.connect(tenant), proxy.connect(tenant)
+    first.execute("CREATE TEMPORARY TABLE draft ON COMMIT DROP AS SELECT 1")
+    with second.transaction():
+        second.execute("SET temp_buffers = '64MB'")
+        assert fetch_value(second, "SHOW temp_buffers") == "64MB"
+
+
 def test_disconnection_releases_advisory_locks(proxy, pool_mode):
     client = proxy.connect(proxy.create_tenant(pool_mode))
     client.execute("SELECT pg_advisory_lock(1)")
