@@ -64,11 +64,14 @@ def build_parameters(settings: InstanceSettings, directory: ServiceDirectory) ->
         parameters["ssl_key_file"] = str(files / KEY_FILE_NAME)
     kind = "hostssl" if settings.tls_directory else "host"
     databases = f"@{ADMISSION_FILE_NAME}", "replication"
-    rules = (f"{kind} {database} all all scram-sha-256\n" for database in databases)
-    maintenance_rule = f"{kind} @{MAINTENANCE_FILE_NAME} {SUPERUSER_ROLE} samehost scram-sha-256\n"
+    rules = [f"{kind} {database} all all scram-sha-256\n" for database in databases]
+    parameters |= settings.parameters
+    # Without this setting, agents gate the rules as on an adopted server, and refuse this one.
+    if parameters[LAUNCHED_SETTING] == "on":
+        rules.append(f"{kind} @{MAINTENANCE_FILE_NAME} {SUPERUSER_ROLE} samehost scram-sha-256\n")
     write_service_file(directory.path / MAINTENANCE_FILE_NAME, "postgres\n")
-    write_service_file(directory.path / "pg_hba.conf", "".join([*rules, maintenance_rule]))
-    return parameters | settings.parameters
+    write_service_file(directory.path / "pg_hba.conf", "".join(rules))
+    return parameters
 
 
 def format_flags(parameters: dict[str, str]) -> list[str]:
