@@ -56,7 +56,7 @@ server whose primary is intact and whose standby's disk is old.
 
 `tests/model/postgres_promotion.py` was written before the code, and calls the functions of `promotion.py`. It has writes, checkpoints that remove WAL, crashes,
 torn records, power losses, a superseded primary that still runs, and one empty, old or damaged disk. Every subset of the instances may answer. In each state it checks that no commit is lost, that no
-instance runs with a change that no WAL has, and that steps without a fault can bring all instances in sync. Removing any of its 11 rules gives a counterexample.
+instance runs with a change that no WAL has, and that steps without a fault can bring all instances in sync. Removing any of its 12 rules gives a counterexample.
 
 | Instances | Faults and writes | States | Time on one core |
 |---|---|---|---|

@@ -43,6 +43,7 @@ class PromotionRule(Enum):
     REWIND_ONLY_WITH_FOLLOWER = auto()
     CLONE_KEEPS_PREVIOUS_DATA = auto()
     PREVIOUS_DATA_IS_NOT_EMPTY = auto()
+    INCONSISTENT_STANDBY_REPORTS_POSITION = auto()
 
 
 class Residue(Enum):
@@ -57,6 +58,7 @@ class Disk(NamedTuple):
     start_lsn: int = 0  # A checkpoint has removed the earlier records.
     is_primary_data: bool = False
     residue: Residue | None = None
+    is_consistent: bool = True  # After a rewind, it may need WAL that only streaming supplies.
 
 
 class Instance(NamedTuple):
@@ -67,6 +69,7 @@ class Instance(NamedTuple):
     upstream: int | None = None
     copy_source: tuple[int, tuple[int, int]] | None = None
     previous_disk: Disk | None = None
+    is_rewinding: bool = False
 
     @property
     def is_unchecked(self):
@@ -220,7 +223,12 @@ class PromotionModel:
                 return replace(status, is_damaged=True, unchecked_wal=wal)
             is_verified = True
         timeline, lsn = get_position(instance.disk)
-        upstream = instance.upstream
+        upstreams = frozenset(() if instance.upstream is None else NAMES[instance.upstream])
+        if not instance.disk.is_consistent:
+            if PromotionRule.INCONSISTENT_STANDBY_REPORTS_POSITION not in self._rules:
+                return status
+            wal = get_unchecked_wal(instance.disk)
+            return replace(status, unchecked_wal=wal, unchecked_wal_upstreams=upstreams)
         wal = WalState(
             is_primary=instance.is_primary,
             timeline=timeline,
@@ -228,7 +236,7 @@ class PromotionModel:
             replay_lsn=lsn,
             is_streaming=is_streaming,
             is_waiting_for_wal=not instance.is_primary,
-            upstream_addresses=frozenset(() if upstream is None else NAMES[upstream]),
+            upstream_addresses=upstreams,
             is_verified=is_verified,
             has_had_follower=instance.has_had_follower,
         )
@@ -292,12 +300,18 @@ class PromotionModel:
             if source.is_primary:
                 copy = Disk(source.disk.wal, len(source.disk.wal))
                 yield "finish_copy", state.put(index, Instance(copy))
+                if instance.is_rewinding:
+                    copy = Disk(source.disk.wal, source.disk.start_lsn, is_consistent=False)
+                    source_index, _ = instance.copy_source
+                    upstream = source_index if state.is_leader(source_index) else None
+                    rewound = Instance(copy, upstream=upstream)
+                    yield "finish_copy inconsistent", state.put(index, rewound)
             elif instance.previous_disk:
                 yield "restore", state.put(index, restart(instance))
 
     def _stream_wal(self, state, index, source_index):
         wal = state.instances[source_index].disk.wal
-        disk = state.instances[index].disk._replace(wal=wal)
+        disk = state.instances[index].disk._replace(wal=wal, is_consistent=True)
         state = state.update(index, disk=disk, is_verified=True, upstream=source_index)
         state = state.update(source_index, has_had_follower=True)
         count = sum(
@@ -315,7 +329,7 @@ class PromotionModel:
             if not state.is_leader(index):
                 yield "demote", state.put(index, restart(instance))
             return
-        if instance.is_standby:
+        if instance.is_standby and instance.disk.is_consistent:
             yield from self._generate_promotion(state, index, status, peers)
         elif instance.is_unchecked and self._needs_own_pages(instance, list(peers.values())):
             yield from self._generate_start(state, index)
@@ -413,4 +427,5 @@ class PromotionModel:
             promotion.can_rewind_in_place(peers[source_index])
             or PromotionRule.REWIND_ONLY_WITH_FOLLOWER not in self._rules
         ):
-            yield "rewind", state.put(index, Instance(None, copy_source=copy_source))
+            rewinding = Instance(None, copy_source=copy_source, is_rewinding=True)
+            yield "rewind", state.put(index, rewinding)

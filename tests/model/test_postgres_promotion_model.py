@@ -21,6 +21,7 @@ COUNTEREXAMPLES = {
     PromotionRule.REWIND_ONLY_WITH_FOLLOWER: ("write, crash A, bad_disk B empty", OUTAGE),
     PromotionRule.CLONE_KEEPS_PREVIOUS_DATA: ("write, crash A, bad_disk B empty", OUTAGE),
     PromotionRule.PREVIOUS_DATA_IS_NOT_EMPTY: ("write, crash A, bad_disk B old", LOST_COMMIT),
+    PromotionRule.INCONSISTENT_STANDBY_REPORTS_POSITION: ("crash A, crash B", OUTAGE),
 }
 
 

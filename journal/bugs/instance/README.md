@@ -22,6 +22,7 @@
 - [restart-1: As root, a server with standbys never started below a directory such as /root](restart-1-private-state-directory.md)
 - [restart-2: An instance that waited for a peer ignored a restored `installation.json`](restart-2-restored-installation-file.md)
 - [review-1: A healed partition erased intact standbys](review-1-erased-standbys.md)
+- [rewound-1: A standby that was inconsistent after its rewind blocked the promotion](rewound-1-inconsistent-standby.md)
 - [synced-1: One missed probe erases a former primary with a torn WAL write](synced-1-brief-absence.md)
 - [synced-2: While a standby hangs, the stored flush position is 1.5 s old](synced-2-late-flush-position.md)
 - [torn-1: After `force-promotion`, a torn former primary was never cloned](torn-1-torn-primary-is-never-cloned.md)

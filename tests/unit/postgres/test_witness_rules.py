@@ -76,3 +76,17 @@ def test_old_disk_of_a_copy_source_is_approved_only_if_no_instance_can_have_more
     assert judge_source(old, [*peers, erased]) is PromotionVerdict.APPROVED
     current = create_status(300, False, timeline=2)
     assert judge_source(current, [erased] * read_quorum_size) is PromotionVerdict.APPROVED
+
+
+def test_inconsistent_standby_is_a_witness_only_if_it_cannot_get_ahead():
+    candidate, crashed = create_status(200, False), create_crashed_status(0, 200)
+
+    def create_inconsistent_status(end_lsn, *upstreams):
+        status = InstanceStatus(INSTALLATION, 1, None, unchecked_wal=UncheckedWal(1, 0, end_lsn))
+        return replace(status, unchecked_wal_upstreams=frozenset(upstreams))
+
+    for peer in (create_inconsistent_status(200), create_inconsistent_status(150, "candidate:1")):
+        assert judge(candidate, crashed, peer) is PromotionVerdict.APPROVED
+        assert judge(candidate, peer) is PromotionVerdict.UNDECIDED, "it is unverified"
+    for peer in (create_inconsistent_status(208), create_inconsistent_status(150, "other:1")):
+        assert judge(candidate, crashed, peer) is PromotionVerdict.UNDECIDED

@@ -96,9 +96,10 @@ class DataGuard:
         """Why a clone must replace the data, although Patroni would rewind it."""
         self.start_count = 0
         """The starts since PostgreSQL last answered."""
+        self.offline_reader = OfflineWalReader(files, programs)
         self._settings = settings
         self._wal_reader = wal_reader
-        wal_reader.get_offline_state = OfflineWalReader(files, programs).get_state
+        wal_reader.get_offline_state = self.offline_reader.get_state
         self._probe_peers = probe_peers
         self._programs = programs
         self._stamps = stamps

@@ -1,23 +1,32 @@
 """Reads the WAL position of a standby that has replayed its WAL, but accepts no connection.
 
 A standby needs a complete list of running transactions. While one has more than 64 subtransactions,
-the WAL has none, and only a primary can write another.
+the WAL has none, and only a primary can write another. After a rewind, a standby also needs the WAL
+that its source wrote while pg_rewind ran. Without that it is inconsistent, and only a witness.
 """
 
 import asyncio
 import contextlib
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 import psutil
 
 from tenantshift.postgres.instance.control_file import run_program
 from tenantshift.postgres.instance.data_files import DataFiles
-from tenantshift.postgres.instance.settings import WalState
+from tenantshift.postgres.instance.settings import UncheckedWal, WalState
 from tenantshift.postgres.instance.wal_files import WalFiles
 from tenantshift.postgres.sql.wal_positions import parse_lsn, parse_upstream
 
 MIN_UNCHANGED_SECONDS = 3.0
+
+
+class InconsistentStandby(NamedTuple):
+    """A running standby whose valid WAL ends before its minimum recovery point."""
+
+    wal: UncheckedWal
+    upstream_addresses: frozenset[str]
 
 
 class OfflineWalReader:
@@ -26,9 +35,17 @@ class OfflineWalReader:
         self._programs = programs
         self._signature: list[tuple[str, int]] | None = None
         self._signature_since = 0.0
-        self._task: asyncio.Task[WalState | None] | None = None
+        self._task: asyncio.Task[WalState | InconsistentStandby | None] | None = None
 
     def get_state(self) -> WalState | None:
+        result = self._get_result()
+        return result if isinstance(result, WalState) else None
+
+    def get_inconsistent_standby(self) -> InconsistentStandby | None:
+        result = self._get_result()
+        return result if isinstance(result, InconsistentStandby) else None
+
+    def _get_result(self) -> WalState | InconsistentStandby | None:
         """Return None until the files have been read, and once any of them changes."""
         signature = self._read_signature()
         if signature != self._signature:
@@ -62,8 +79,8 @@ class OfflineWalReader:
             )
         return False
 
-    def _read_state(self) -> WalState | None:
-        """Return None if the WAL does not make the data files consistent."""
+    def _read_state(self) -> WalState | InconsistentStandby | None:
+        """Return a `WalState` only if the WAL makes the data files consistent."""
         files, programs = self._files, self._programs
         with contextlib.suppress(FileNotFoundError, KeyError):  # They have changed meanwhile.
             wal_files = WalFiles(files, programs)
@@ -74,15 +91,19 @@ class OfflineWalReader:
             conninfo = run_program(
                 programs / "postgres", "-C", "primary_conninfo", "-D", files.pgdata
             )
-            if is_complete and not conninfo.returncode:
-                upstream = parse_upstream(conninfo.stdout.strip())
-                if lsn >= parse_lsn(control["Minimum recovery ending location"]):
-                    return WalState(
-                        is_primary=False,
-                        timeline=timeline,
-                        flush_lsn=lsn,
-                        replay_lsn=lsn,
-                        is_waiting_for_wal=True,
-                        upstream_addresses=frozenset(filter(None, [upstream])),
-                    )
+            if conninfo.returncode:
+                return None
+            upstreams = frozenset(filter(None, [parse_upstream(conninfo.stdout.strip())]))
+            if lsn < parse_lsn(control["Minimum recovery ending location"]):
+                wal = wal_files.find_unchecked_wal()
+                return InconsistentStandby(wal, upstreams) if wal else None
+            if is_complete:
+                return WalState(
+                    is_primary=False,
+                    timeline=timeline,
+                    flush_lsn=lsn,
+                    replay_lsn=lsn,
+                    is_waiting_for_wal=True,
+                    upstream_addresses=upstreams,
+                )
         return None

@@ -67,7 +67,8 @@ def judge_promotion(
         elif peer.is_empty and candidate.is_only_copy:
             witnesses.append(False)
         elif peer.unchecked_wal and peer.system_identifier == candidate.system_identifier:
-            if peer.unchecked_wal.position <= own.position:
+            is_detached = peer.unchecked_wal_upstreams <= {candidate_address}
+            if is_detached and peer.unchecked_wal.position <= own.position:
                 witnesses.append(False)
         elif peer.is_empty or peer.is_damaged or peer.installation.ended_incarnation < incarnation:
             unusable_count += 1

@@ -148,7 +148,7 @@ class PromotionCheck:
             peer.name
             for peer in self._settings.list_peers()
             if not (status := peers.get(peer))
-            or not (status.wal or status.is_empty or status.is_damaged)
+            or not (status.wal or status.unchecked_wal or status.is_empty or status.is_damaged)
         ]
         logger.warning("promotion_waits_for_peers", absent=names, override=str(self.force_file))
 

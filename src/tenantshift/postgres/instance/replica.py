@@ -108,6 +108,16 @@ class PatroniReplica:
                     self._stopped_start_count = self._guard.start_count
         return previous_count is not None and previous_count == self._stopped_start_count
 
+    def follows_crashed_primary(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
+        """Return whether this inconsistent standby must restart, to be a witness for another.
+
+        Patroni changes `primary_conninfo` only 60 s after a start that accepts no connection.
+        """
+        return own.unchecked_wal is not None and any(
+            status.is_damaged and peer.sql_address in own.unchecked_wal_upstreams
+            for peer, status in peers.items()
+        )
+
     async def needs_new_password(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
         """Without a login, Patroni makes a standby follow the primary only when it starts it."""
         addresses = [peer.sql_address for peer, s in peers.items() if s.wal and s.wal.is_primary]

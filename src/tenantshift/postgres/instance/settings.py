@@ -98,7 +98,7 @@ class CloneSource(Struct, frozen=True):
 
 
 class UncheckedWal(Struct, frozen=True):
-    """The valid WAL of a stopped instance whose data files may not match it."""
+    """The valid WAL of a crashed primary, or of a standby that needs more to become consistent."""
 
     timeline: int
     start_lsn: int
@@ -121,7 +121,8 @@ class InstanceStatus(Struct, frozen=True):
     has_previous_data: bool = False  # It gets that data back if its running clone fails.
     has_unlogged_data: bool = False  # Only its promotion would keep that.
     tablespace_identities: frozenset[str] = frozenset()
-    unchecked_wal: UncheckedWal | None = None  # only with `is_damaged`
+    unchecked_wal: UncheckedWal | None = None  # only without `wal`
+    unchecked_wal_upstreams: frozenset[str] = frozenset()  # which could extend `unchecked_wal`
     has_responsive_disk: bool = False  # No recent write to it was slow.
 
     @property

@@ -9,7 +9,12 @@ from tenantshift.postgres.instance.data_guard import DataGuard
 from tenantshift.postgres.instance.disk_watchdog import DiskProbe
 from tenantshift.postgres.instance.installation_store import InstallationStore
 from tenantshift.postgres.instance.peers import PeerClient
-from tenantshift.postgres.instance.settings import InstanceStatus, ProbeInstance, ReadUncheckedWal
+from tenantshift.postgres.instance.settings import (
+    InstanceStatus,
+    ProbeInstance,
+    ReadUncheckedWal,
+    UncheckedWal,
+)
 from tenantshift.postgres.instance.tablespaces import identify_directory
 from tenantshift.postgres.instance.wal_reader import WalReader
 from tenantshift.protocol.errors import UnavailableError
@@ -48,11 +53,12 @@ class StatusReader:
     async def report_wal(self, request: ReadUncheckedWal) -> bytes:
         """The value is checked after the read too, because a rewind may have begun meanwhile."""
         wal, guard = request.wal, self.guard
-        if guard and guard.unchecked_wal == wal and wal.start_lsn <= request.lsn < wal.end_lsn:
+        is_in_range = wal.start_lsn <= request.lsn < wal.end_lsn
+        if guard and is_in_range and self._get_unchecked_wal()[0] == wal:
             wal_files = await guard.open_wal_files()
             with contextlib.suppress(FileNotFoundError):
                 data = await asyncio.to_thread(wal_files.read_bytes, wal, request.lsn)
-                if data and self.guard is guard and guard.unchecked_wal == wal:
+                if data and self.guard is guard and self._get_unchecked_wal()[0] == wal:
                     return data
         raise UnavailableError(f"this instance does not have lsn={request.lsn} of {wal}")
 
@@ -65,6 +71,7 @@ class StatusReader:
             self._peers.announces_address = False
             if wal.is_streaming:
                 await self._admission.admit_clients()
+        unchecked_wal, upstreams = self._get_unchecked_wal()
         status = InstanceStatus(
             installation,
             system_identifier,
@@ -76,7 +83,8 @@ class StatusReader:
             has_previous_data=files.previous_pgdata.exists(),
             has_unlogged_data=files.unlogged.are_current(wal),
             tablespace_identities=self._identify_tablespaces(),
-            unchecked_wal=self.guard.unchecked_wal if self.guard else None,
+            unchecked_wal=None if wal else unchecked_wal,
+            unchecked_wal_upstreams=upstreams,
             has_responsive_disk=self._disk_probe.is_responsive,
         )
         if status.is_ready:
@@ -84,6 +92,14 @@ class StatusReader:
         else:
             self.problem = self._describe_problem(status)
         return status
+
+    def _get_unchecked_wal(self) -> tuple[UncheckedWal | None, frozenset[str]]:
+        """Return that WAL, and the addresses from which this instance requests more."""
+        if (guard := self.guard) is None:
+            return None, frozenset()
+        if not guard.is_damaged and (standby := guard.offline_reader.get_inconsistent_standby()):
+            return standby
+        return guard.unchecked_wal, frozenset()
 
     def _describe_problem(self, status: InstanceStatus) -> str:
         if problem := (self.guard and self.guard.tablespace_problem) or self._repair_problem:

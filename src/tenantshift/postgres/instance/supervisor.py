@@ -259,6 +259,9 @@ class Supervisor:
         elif await replica.is_kept_stopped(status, peers):
             logger.warning("standby_is_kept_stopped")
             self._restart_instance(stops_immediately=False)
+        elif replica.follows_crashed_primary(status, peers):
+            logger.warning("standby_follows_crashed_primary")
+            self._restart_instance(stops_immediately=False)
         elif await replica.needs_new_password(status, peers):
             logger.warning("standby_missed_password_change")
             self._restart_instance(stops_immediately=False)
