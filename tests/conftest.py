@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 from tenantshift.verification.cluster import create_cluster_directory
-from tests.scheduling.plugin import limit_cluster_starts
+from tests.scheduling.plugin import limit_concurrent_starts
 
 pytest.register_assert_rewrite("tests.support")
 
@@ -32,7 +32,7 @@ def open_cluster_factory(config):
         running_clusters.append(cluster)
         cleanup.callback(remove_cluster, cluster)
         if start:
-            with limit_cluster_starts(config):
+            with limit_concurrent_starts(config):
                 cluster.start()
         return cluster
 

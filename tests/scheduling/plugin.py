@@ -34,7 +34,7 @@ def is_worker(config):
     return hasattr(config, "workerinput")
 
 
-def limit_cluster_starts(config):
+def limit_concurrent_starts(config):
     """Returns a context for a cluster's first start, during which all of its processes are busy."""
     if not is_worker(config):
         return contextlib.nullcontext()
