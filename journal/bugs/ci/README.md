@@ -30,3 +30,4 @@
 - [extended-5: Three equal schemas shared no template](extended-5-unshared-template.md)
 - [extended-6: An agent did not remove its rules from an edited `pg_hba.conf`](extended-6-hba-line-ends.md)
 - [extended-7: A migration failed just as a move yielded to it](extended-7-dropped-read-view.md)
+- [ci-32: A test partitioned a server before its standby's start was recorded](ci-32-unrecorded-standby.md)

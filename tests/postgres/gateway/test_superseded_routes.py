@@ -17,9 +17,11 @@ from tests.postgres.failover.test_partitions import (
 )
 from tests.postgres.support.asynchronous_servers import run_asynchronous_cluster
 from tests.postgres.support.connections import (
+    connect_to_server,
     connect_to_tenant,
     connect_to_url,
     execute_with_timeout,
+    fetch_value,
     get_password,
     get_primary_instance,
     promote_standby,
@@ -45,18 +47,30 @@ def start_with_packet_filter(cluster, processes):
     return packet_filter
 
 
+def wait_for_recorded_starts(cluster, server, earliest_time):
+    """Without the catalog, an agent takes over only a standby whose current start is recorded."""
+    query = "SELECT count(*) FROM tenantshift.running_instances WHERE start_time / 1e6 >= %s"
+    with connect_to_server(cluster, server) as connection:
+        wait_until(
+            lambda: fetch_value(connection, query, earliest_time) == 2,
+            f"the agent of {server} has recorded the starts of both instances",
+        )
+
+
 @pytest.mark.parametrize("is_promotion_recorded", [True, False])
 def test_route_does_not_return_to_a_superseded_primary_when_its_successor_fails(
     cluster, is_promotion_recorded
 ):
     """The standby is asynchronous, so the old primary still commits and renews leases."""
     processes = [*cluster.adopted_instances.values(), *cluster.get_processes()]
+    restart_time = time.time()
     packet_filter = start_with_packet_filter(cluster, processes)
     cluster.start()
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     url = cluster.get_tenants()[tenant]["connection_url"]
     with connect_to_tenant(cluster, tenant) as connection:
         connection.execute("CREATE TABLE note AS SELECT 'old' AS body")
+    wait_for_recorded_starts(cluster, "db-0", restart_time)
     wait_for_standbys(cluster, "db-0")
     old_primary, old_agent = get_primary_instance(cluster, "db-0"), cluster.get_primary("db-0")
     others = [process for process in processes if not process.name.startswith(GATEWAY)]
