@@ -39,3 +39,18 @@ because of timing. A later run of that kind found a real fault: `server remove` 
 In a third such run, five tests failed within five minutes, while the kernel reported a process that had waited 180 s for writeback. The stand-in server
 calls `syncfs`, which writes out every other test's files too, and the PostgreSQL tests create thousands each second. So the PostgreSQL tests now run before the others.
 A file system for each worker would isolate them fully, but needs root.
+
+## Result
+
+With that order, 5,036 tests took 24.6 minutes on 32 cores, beside up to three other test processes and with two setups that each waited 300 s for a fault. The tests
+of 2 s or more used 30,300 CPU-seconds, which is 20 minutes at 80% of 32 cores. So the suite is now bound by CPU, and scheduling alone cannot reach the target of 15 minutes.
+
+| Tests of 2 s or more | Count | CPU-seconds |
+|---|---|---|
+| `postgres/failover/` | 145 | 6,040 |
+| `postgres/objects/` | 611 | 5,610 |
+| `postgres/instance/` | 70 | 2,520 |
+| `postgres/access/` | 196 | 2,390 |
+
+A profile of the whole machine was flat: 61% Python, and 29% PostgreSQL. Not yet tried: fewer polling queries in an idle agent, which with its
+backends was the largest consumer, and sharing one cluster among the files of `postgres/objects/`.
