@@ -42,8 +42,8 @@ A file system for each worker would isolate them fully, but needs root.
 
 ## Result
 
-With that order, 5,036 tests took 24.6 minutes on 32 cores, beside up to three other test processes and with two setups that each waited 300 s for a fault. The tests
-of 2 s or more used 30,300 CPU-seconds, which is 20 minutes at 80% of 32 cores. So the suite is now bound by CPU, and scheduling alone cannot reach the target of 15 minutes.
+With that order, `.ci/run` took 19.5 minutes on 32 nearly idle cores, for 5,063 tests (one run, with the programs already installed). In the recording before it, beside other
+test runs, the tests of 2 s or more used 30,300 CPU-seconds. So the suite is now bound by CPU, and scheduling alone cannot reach the target of 15 minutes.
 
 | Tests of 2 s or more | Count | CPU-seconds |
 |---|---|---|
