@@ -25,6 +25,13 @@ WHERE atthasmissing
 """
 
 
+class SchemaChangedError(RefusedError):
+    """The source's schema is no longer the one that the export has described."""
+
+    def __init__(self, change: str) -> None:
+        super().__init__(f"the schema changed during the move: {change}")
+
+
 class _Catalog(NamedTuple):
     name: str
     condition: str = "true"
@@ -182,4 +189,4 @@ async def check_schema_stamp(
                 f"ORDER BY {version} IN (SELECT unnest(%s::int8[])), age(xmin) LIMIT 1",
                 expected.versions,
             )
-        raise RefusedError(f"the schema changed during the move: {change}")
+        raise SchemaChangedError(change)
