@@ -16,7 +16,7 @@ from enum import Enum, IntEnum, auto
 
 from msgspec.structs import replace
 
-from tenantshift.replication.states import SyncState
+from tenantshift.replication.states import MemberSyncState
 from tests.model.state import Record
 
 UNRELIABLE_STEPS = ("write", "crash", "corrupt", "lose_disk", "send_backlog")
@@ -44,7 +44,7 @@ class Damage(IntEnum):
 class FileMember(Record, order=True):
     """Memory holds the changes after `base_lsn`, up to `applied_lsn`. The log has later ones."""
 
-    sync_state: SyncState = SyncState.READY
+    sync_state: MemberSyncState = MemberSyncState.READY
     end_lsn: int = 0
     applied_lsn: int = 0
     base_lsn: int = 0
@@ -143,7 +143,9 @@ class FileModel:
         applied = replace(primary, applied_lsn=end_lsn, has_replicated_changes=state.is_serving)
         if not state.is_serving:
             if all(m.has_generation_record and m.sync_state.is_caught_up for m in required):
-                applied = replace(applied, sync_state=max(primary.sync_state, SyncState.REPAIRING))
+                applied = replace(
+                    applied, sync_state=max(primary.sync_state, MemberSyncState.REPAIRING)
+                )
                 changed = state.update_members({0: applied}, committed_lsn=end_lsn, is_serving=True)
                 yield "commit generation record", changed
         elif state.committed_lsn < end_lsn:
@@ -151,7 +153,7 @@ class FileModel:
                 standbys = {i: replace(state.members[i], has_acknowledged=False) for i in (1, 2)}
                 yield "commit", state.update_members({0: applied} | standbys, committed_lsn=end_lsn)
         elif self._satisfies_rule(
-            FileRule.WRITE_ONLY_WITH_FILES, primary.sync_state is SyncState.READY
+            FileRule.WRITE_ONLY_WITH_FILES, primary.sync_state is MemberSyncState.READY
         ):
             for table, is_modelled in (("table", True), ("other_table", False)):
                 members = {0: replace(primary, end_lsn=end_lsn + 1)}
@@ -160,11 +162,11 @@ class FileModel:
 
     def _send_log(self, state: FileServer, index: int) -> FileSteps:
         primary, standby = state.members[0], state.members[index]
-        has_files = standby.sync_state is SyncState.READY
+        has_files = standby.sync_state is MemberSyncState.READY
         matched = replace(
             standby,
             end_lsn=primary.end_lsn,
-            sync_state=max(standby.sync_state, SyncState.APPLYING),
+            sync_state=max(standby.sync_state, MemberSyncState.APPLYING),
             has_generation_record=True,
             has_acknowledged=bool(state.is_serving)
             and state.committed_lsn < primary.end_lsn
@@ -190,7 +192,7 @@ class FileModel:
             standby = replace(standby, base_lsn=primary.base_lsn)
         return replace(
             standby,
-            sync_state=SyncState.CATCHING_UP,
+            sync_state=MemberSyncState.CATCHING_UP,
             end_lsn=primary.applied_lsn,
             applied_lsn=primary.applied_lsn,
             damage=min(standby.damage, Damage.UNDETECTED),
@@ -208,21 +210,25 @@ class FileModel:
             applied_lsn=primary.applied_lsn,
             has_replicated_changes=primary.has_replicated_changes,
         )
-        if standby.sync_state is SyncState.APPLYING and (
+        if standby.sync_state is MemberSyncState.APPLYING and (
             state.is_serving or not standby.is_in_sync
         ):
-            applied = replace(applied, sync_state=SyncState.REPAIRING)
+            applied = replace(applied, sync_state=MemberSyncState.REPAIRING)
         yield f"apply {index}", state.update_members({index: applied})
 
     def _pull_file(self, state: FileServer, index: int, sender_index: int) -> FileSteps:
         member, sender = state.members[index], state.members[sender_index]
         min_lsn = max(member.base_lsn, member.file_lsn)
-        if member.is_complete or member.sync_state < SyncState.REPAIRING or not sender.is_in_sync:
+        if (
+            member.is_complete
+            or member.sync_state < MemberSyncState.REPAIRING
+            or not sender.is_in_sync
+        ):
             return
         if not sender.base_lsn <= sender.file_lsn or sender.applied_lsn < min_lsn:
             return
         if sender.file_lsn < min_lsn:
-            if sender.sync_state < SyncState.REPAIRING:
+            if sender.sync_state < MemberSyncState.REPAIRING:
                 return
             flushes_all = self._satisfies_rule(
                 FileRule.FLUSH_ONLY_REQUESTED_CHANGES, sender.has_replicated_changes
@@ -242,11 +248,11 @@ class FileModel:
 
     def _change_in_sync(self, state: FileServer, index: int) -> FileSteps:
         standby, other = state.members[index], state.members[3 - index]
-        has_files = standby.sync_state >= SyncState.REPAIRING and standby.is_complete
+        has_files = standby.sync_state >= MemberSyncState.REPAIRING and standby.is_complete
         if standby.is_in_sync and other.is_in_sync:
             # The other standby must reply again, which shows whether it has restarted.
             if FileRule.DISCARD_ACKNOWLEDGEMENT_AFTER_RESTART not in self._removed:
-                is_valid = other.has_acknowledged and other.sync_state is SyncState.READY
+                is_valid = other.has_acknowledged and other.sync_state is MemberSyncState.READY
                 other = replace(other, has_acknowledged=is_valid)
             changed = {index: replace(standby, is_in_sync=False), 3 - index: other}
             yield f"remove {index}", state.update_members(changed)
@@ -264,11 +270,11 @@ class FileModel:
     def _maintain_file(self, state: FileServer, index: int) -> FileSteps:
         """One step stands for the flushes on a timer, for memory and for a move."""
         member = state.members[index]
-        if member.sync_state < SyncState.REPAIRING:
+        if member.sync_state < MemberSyncState.REPAIRING:
             return
         is_current = state.is_serving and member.applied_lsn == state.committed_lsn
-        if member.sync_state is SyncState.REPAIRING and member.is_complete and is_current:
-            ready = replace(member, sync_state=SyncState.READY, has_lost_disk=False)
+        if member.sync_state is MemberSyncState.REPAIRING and member.is_complete and is_current:
+            ready = replace(member, sync_state=MemberSyncState.READY, has_lost_disk=False)
             yield f"become_ready {index}", state.update_members({index: ready})
         if member.damage is Damage.UNDETECTED:
             detected = replace(member, damage=Damage.DETECTED)
@@ -294,7 +300,7 @@ class FileModel:
             for member in state.members
         ]
         candidate = members.pop(index)
-        sync_state = max(candidate.sync_state, SyncState.APPLYING)
+        sync_state = max(candidate.sync_state, MemberSyncState.APPLYING)
         primary = replace(
             candidate, sync_state=sync_state, is_in_sync=True, has_generation_record=True
         )
@@ -307,7 +313,7 @@ class FileModel:
         others = [other for i, other in enumerate(state.members) if i != index]
         is_serving = state.is_serving if index else None
         damage = min(member.damage, Damage.UNDETECTED)
-        crashed = replace(member, sync_state=SyncState.CATCHING_UP, damage=damage)
+        crashed = replace(member, sync_state=MemberSyncState.CATCHING_UP, damage=damage)
         yield f"crash {index}", state.update_members({index: crashed}, is_serving=is_serving)
         if any(other.has_lost_disk for other in others):
             return
@@ -317,7 +323,7 @@ class FileModel:
         is_undamaged = all(other.damage is Damage.NONE for other in others)
         if is_undamaged or self._has_spare_copy(state, others):
             emptied = FileMember(
-                SyncState.CATCHING_UP,
+                MemberSyncState.CATCHING_UP,
                 file_lsn=-1,
                 has_generation_record=False,
                 is_in_sync=member.is_in_sync,

@@ -19,6 +19,7 @@ from tenantshift.protocol.types import (
     ServerLimits,
     ServerState,
     Strategy,
+    SyncState,
 )
 
 
@@ -75,6 +76,14 @@ class ServerRecord(Record, frozen=True, kw_only=True):
     cordon_operation_id: str | None = None  # this rebuild leaves the server cordoned
     confirmed_boot_id: str | None = None
     """The boot of the store in which the server confirmed its records. None until it first runs."""
+
+    sync_state: SyncState = SyncState.DURABLE
+    sync_operation_id: str | None = None  # the server is made durable when this operation ends
+    damage_count: int = 0  # of the restarts while unsynced, during that operation
+
+    @property
+    def is_durable(self) -> bool:
+        return self.sync_state in (SyncState.DURABLE, SyncState.DAMAGED)
 
     @property
     def visible_state(self) -> ServerState:

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.types import ServerState
+from tenantshift.protocol.types import ServerState, SyncState
 
 SERVER_TRANSITIONS: dict[ServerState, set[ServerState]] = {
     ServerState.ACTIVE: {
@@ -44,4 +44,6 @@ def change_server_state(
         raise RefusedError(f"server {server.name} is {server.state}, and cannot become {state}")
     if state is ServerState.ACTIVE and server.state is not ServerState.ACTIVE:
         server = replace(server, was_uncordoned=True, cordon_operation_id=None)
+    if server.sync_state is SyncState.DAMAGED and state is not ServerState.DRAINED:
+        server = replace(server, sync_state=SyncState.DURABLE)
     return replace(server, state=state, state_reason=reason)

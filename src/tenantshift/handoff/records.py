@@ -30,6 +30,7 @@ from tenantshift.protocol.types import (
     InitialCopySpec,
     MoveParameters,
     ServerLimits,
+    SyncState,
 )
 
 IMPORT_ROLES = (CopyRole.IMPORTING, CopyRole.PREPARED)
@@ -78,6 +79,11 @@ def _require_recent(state: LedgerState, catalog: CatalogVersion | None) -> None:
         raise CatalogMismatchError(
             f"revision={catalog.revision} is older than pruned_revision={state.pruned_revision}"
         )
+
+
+def _require_durable(state: LedgerState) -> None:
+    if state.is_unsynced:
+        raise RefusedError(f"the server is {state.sync_state}, and must be made durable first")
 
 
 def _replace_entry(state: LedgerState, copy: CopyId, entry: CopyEntry) -> None:
@@ -167,6 +173,7 @@ class CreationStarted(BaseRecord, frozen=True):
 
     def check(self, state: LedgerState) -> None:
         _check_new_copy(state, self.spec.copy, self.catalog)
+        _require_durable(state)
 
     def apply(self, state: LedgerState) -> None:
         spec = self.spec
@@ -223,6 +230,7 @@ class ImportPrepared(BaseRecord, frozen=True):
 
     def check(self, state: LedgerState) -> None:
         """An earlier primary's prepare may have writes that were lost with that primary."""
+        _require_durable(state)
         generation = _require_role(state, self.copy, *IMPORT_ROLES).source_generation
         if self.source_generation < generation:
             raise StaleEpochError(f"generation={generation} of the source has prepared {self.copy}")
@@ -417,6 +425,8 @@ class TenantDeleted(DeletionStarted, frozen=True):
             raise AlreadyAppliedError(f"the deletion of copy {self.copy} is recorded")
         elif self.copy in state.copies:
             raise StaleEpochError(f"copy {self.copy} is on this server")
+        else:
+            _require_durable(state)
 
     def apply(self, state: LedgerState) -> None:
         if deletion := self._build_deletion(state):
@@ -509,6 +519,8 @@ class SealSet(BaseRecord, frozen=True):
             raise RefusedError(
                 f"cannot seal a server that holds {len(copies)} tenant copies, such as {copies[0]}"
             )
+        if self.sealed:  # The next incarnation's ledger would not know that `fsync` is off.
+            _require_durable(state)
         if not self.sealed and state.conversion_started:
             raise RefusedError("cannot unseal a server whose conversion has started")
 
@@ -540,6 +552,46 @@ class ConversionFinished(BaseRecord, frozen=True):
         state.conversion_finished, state.conversion_hook = True, self.hook
 
 
+class UnsyncedEntered(BaseRecord, frozen=True):
+    """Allows `fsync = off`, once in an incarnation. Without a prepare, no copy becomes active."""
+
+    def check(self, state: LedgerState) -> None:
+        if state.sync_state is not None:
+            raise AlreadyAppliedError(f"the server has sync_state={state.sync_state}")
+        has_own_copy = any(e.role is not CopyRole.IMPORTING for e in state.copies.values())
+        if has_own_copy or state.handoffs or state.deletions or state.deleted_epochs:
+            raise RefusedError("the server holds a tenant's copy, or evidence about a tenant")
+        if state.sealed:
+            raise RefusedError("the server is sealed")
+
+    def apply(self, state: LedgerState) -> None:
+        state.sync_state = SyncState.UNSYNCED
+
+
+class SyncStarted(BaseRecord, frozen=True):
+    """No instance turns `fsync` off from now on. This also fences a delayed `UnsyncedEntered`."""
+
+    def check(self, state: LedgerState) -> None:
+        if state.sync_state in (SyncState.SYNCING, SyncState.DURABLE):
+            raise AlreadyAppliedError(f"the server has sync_state={state.sync_state}")
+
+    def apply(self, state: LedgerState) -> None:
+        state.sync_state = SyncState.SYNCING if state.is_unsynced else SyncState.DURABLE
+
+
+class SyncFinished(BaseRecord, frozen=True):
+    """Every instance has synced its files, and has durably given up its right to erase them."""
+
+    def check(self, state: LedgerState) -> None:
+        if state.sync_state is SyncState.DURABLE:
+            raise AlreadyAppliedError("the server is durable")
+        if state.sync_state is not SyncState.SYNCING:
+            raise RefusedError(f"the server has sync_state={state.sync_state}, expected syncing")
+
+    def apply(self, state: LedgerState) -> None:
+        state.sync_state = SyncState.DURABLE
+
+
 Record = (
     KeyGenerated
     | CatalogAdopted
@@ -569,4 +621,7 @@ Record = (
     | SealSet
     | ConversionStarted
     | ConversionFinished
+    | UnsyncedEntered
+    | SyncStarted
+    | SyncFinished
 )

@@ -17,6 +17,7 @@ from tenantshift.protocol.types import (
     MoveParameters,
     ServerEndpoint,
     ServerLimits,
+    SyncState,
 )
 
 
@@ -66,6 +67,12 @@ class LedgerState(Struct):
     conversion_hook: str | None = None  # that succeeded, or ""; None from earlier releases
     roster: Roster = {}
     server_id: str | None = None  # as in the roster; stored with the first one
+    sync_state: SyncState | None = None  # None until the incarnation's only unsynced period
+
+    @property
+    def is_unsynced(self) -> bool:
+        """Whether a restart may erase the server, which thus must get nothing irreplaceable."""
+        return self.sync_state in (SyncState.UNSYNCED, SyncState.SYNCING)
 
     def get_initialization_id(self) -> str | None:
         """Distinguish two ledgers of one incarnation. None until this one can have a copy."""

@@ -25,6 +25,16 @@ class ServerState(StrEnum):
     QUARANTINED = "quarantined"
 
 
+class SyncState(StrEnum):
+    """Whether a server syncs its writes. See journal/design/unsynced-staging.md."""
+
+    DURABLE = "durable"
+    UNSYNCING = "unsyncing"  # `fsync` may already be off
+    UNSYNCED = "unsynced"
+    SYNCING = "syncing"  # `fsync` may still be off
+    DAMAGED = "damaged"  # it restarted while unsynced, and has come back empty and durable
+
+
 class MovePhase(StrEnum):
     COPYING = "copying"
     HANDED_OFF = "handed_off"

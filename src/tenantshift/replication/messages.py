@@ -7,7 +7,7 @@ from tenantshift.protocol.membership import ConfigurationOrder, ForcedStart, Rep
 from tenantshift.protocol.network import Request
 from tenantshift.protocol.types import LogPosition
 from tenantshift.replication.interfaces import Peer
-from tenantshift.replication.states import FileState, SyncState
+from tenantshift.replication.states import FileState, MemberSyncState
 from tenantshift.replication.wal_format import Frame
 
 IDLE_DELAY_SECONDS = 0.75
@@ -57,7 +57,7 @@ class StandbyState(Struct, frozen=True, array_like=True, gc=False):
     generation: int
     durable: LogPosition
     applied: LogPosition
-    sync_state: SyncState
+    sync_state: MemberSyncState
     file_state: FileState
     revoked_order: ConfigurationOrder  # as stored on its disk
     has_only_reserve: bool  # see `LocalLog.has_only_reserve`
@@ -65,7 +65,7 @@ class StandbyState(Struct, frozen=True, array_like=True, gc=False):
     @property
     def is_complete(self) -> bool:
         """Whether it holds the files of every copy now, and can keep them current."""
-        return self.sync_state is SyncState.READY and self.file_state is FileState.COMPLETE
+        return self.sync_state is MemberSyncState.READY and self.file_state is FileState.COMPLETE
 
 
 class AppendEntries(Request[StandbyState], frozen=True, array_like=True):

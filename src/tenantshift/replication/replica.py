@@ -28,7 +28,7 @@ from tenantshift.replication.primary import LogPrimary
 from tenantshift.replication.promotion import validate_promotion
 from tenantshift.replication.restart import Restart
 from tenantshift.replication.standby import Standby
-from tenantshift.replication.states import SyncEvent, SyncState
+from tenantshift.replication.states import MemberSyncState, SyncEvent
 
 RECENT_CONTACT_SECONDS = 0.8 * HEARTBEAT_TIMEOUT_SECONDS
 """Shorter than the timeout that starts a probe, so two standbys of a dead primary agree at once."""
@@ -186,7 +186,7 @@ class Replica:
             and self._standby.generation is not None
             and configuration.generation > self._standby.generation
             and self._log.end >= configuration.primary_log_end
-            and self._standby.state is not SyncState.INSTALLING_SNAPSHOT
+            and self._standby.state is not MemberSyncState.INSTALLING_SNAPSHOT
         )
 
     async def _lead_generation(self, configuration: ReplicaConfiguration) -> None:

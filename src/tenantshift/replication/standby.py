@@ -28,7 +28,7 @@ from tenantshift.replication.messages import (
     StandbyState,
 )
 from tenantshift.replication.standby_link import TICK_SECONDS
-from tenantshift.replication.states import FileState, SyncEvent, SyncState, get_next_state
+from tenantshift.replication.states import FileState, MemberSyncState, SyncEvent, get_next_state
 
 FENCE_SYNC_WAIT_SECONDS = 0.4
 """Shorter than the timeout of `FenceMember`, so that a slow disk does not look like a failure."""
@@ -51,7 +51,7 @@ class Standby:
     ) -> None:
         self.generation: int | None = None  # None: not read from the catalog yet, or stopped
         self.primary: Peer | None = None
-        self.state = SyncState.CATCHING_UP
+        self.state = MemberSyncState.CATCHING_UP
         self.required_end: LogPosition | None = None  # see `LogSummary`
         self.trusted_order: ConfigurationOrder | None = None
         """The catalog's confirmation on which `generation` relies, until the member catches up."""
@@ -81,25 +81,25 @@ class Standby:
 
     @property
     def is_ready(self) -> bool:
-        return self.state is SyncState.READY
+        return self.state is MemberSyncState.READY
 
     def apply_event(self, event: SyncEvent) -> None:
         """Change the state, and run the action of the state that is entered."""
         previous, self.state = self.state, get_next_state(self.state, event)
         if self.state is previous:
             return
-        if self.state is SyncState.INSTALLING_SNAPSHOT:
+        if self.state is MemberSyncState.INSTALLING_SNAPSHOT:
             self._catch_up_target = None
-        elif self.state is SyncState.APPLYING:
+        elif self.state is MemberSyncState.APPLYING:
             self.required_end, self.trusted_order = EMPTY_LOG_POSITION, None
             self.skipped_members = ()
-        elif self.state is SyncState.REPAIRING:
+        elif self.state is MemberSyncState.REPAIRING:
             self._state_machine.notify_caught_up()
-        elif self.state is SyncState.READY:
+        elif self.state is MemberSyncState.READY:
             self._on_ready()
 
     def get_file_state(self) -> FileState:
-        if self.state < SyncState.REPAIRING or not self._state_machine.is_complete():
+        if self.state < MemberSyncState.REPAIRING or not self._state_machine.is_complete():
             return FileState.INCOMPLETE
         return FileState.DISK_FULL if self._log.get_storage_problem() else FileState.COMPLETE
 
@@ -115,7 +115,7 @@ class Standby:
     def lacks_only_files(self) -> bool:
         target = self._catch_up_target
         is_current = target is not None and self._log.applied.generation == target.generation
-        return self.state is SyncState.REPAIRING and is_current
+        return self.state is MemberSyncState.REPAIRING and is_current
 
     def summarize_log(self) -> LogSummary:
         return LogSummary(
@@ -226,7 +226,7 @@ class Standby:
             self.apply_event(SyncEvent.INSTALLATION_ENDED)
 
     def _require_no_installation(self) -> None:
-        if self.state is SyncState.INSTALLING_SNAPSHOT:
+        if self.state is MemberSyncState.INSTALLING_SNAPSHOT:
             raise UnavailableError("a snapshot is being installed")
 
     def _get_generation(self, envelope: Envelope) -> int:
@@ -255,7 +255,7 @@ class Standby:
             self.last_contact_time = now + delay_seconds
         if primary.recipient_boot_id != self._boot_id:
             return False
-        if self.state is not SyncState.INSTALLING_SNAPSHOT:
+        if self.state is not MemberSyncState.INSTALLING_SNAPSHOT:
             self._catch_up_target = self._catch_up_target or primary
             committed = self._log.applied if defers_commit else primary.committed
             if self._log.contains(committed):

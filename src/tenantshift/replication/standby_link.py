@@ -25,7 +25,7 @@ from tenantshift.replication.messages import (
     PrimaryState,
     StandbyState,
 )
-from tenantshift.replication.states import SyncState
+from tenantshift.replication.states import MemberSyncState
 from tenantshift.replication.wal_format import Frame
 
 TICK_SECONDS = 0.25
@@ -156,7 +156,7 @@ class StandbyLink:
 
     def _run_health_checks(self) -> list[HealthCheckFailure]:
         state, is_serving = self.state, self._owner.is_serving
-        required_state = SyncState.READY if is_serving else SyncState.APPLYING
+        required_state = MemberSyncState.READY if is_serving else MemberSyncState.APPLYING
         findings = {
             HealthCheckFailure.UNREACHABLE: self._is_unreachable,
             HealthCheckFailure.UNRESPONSIVE: not self._has_replied,
@@ -319,7 +319,7 @@ class StandbyLink:
         is_in_generation = state.durable.generation == generation_record.generation
         if state.sync_state.is_caught_up and is_in_generation:
             # A standby repairs its files only after the generation record has committed.
-            is_ready = state.sync_state is SyncState.READY
+            is_ready = state.sync_state is MemberSyncState.READY
             index = state.durable.index if is_ready else generation_record.index
             self.acknowledged_index = max(self.acknowledged_index, index)
         if state.durable != self._log.end:

@@ -3,7 +3,7 @@
 from enum import Enum, IntEnum, auto
 
 
-class SyncState(IntEnum):
+class MemberSyncState(IntEnum):
     """Ordered: each state after `CATCHING_UP` implies the guarantees of those before it."""
 
     INSTALLING_SNAPSHOT = auto()
@@ -18,11 +18,11 @@ class SyncState(IntEnum):
 
     @property
     def is_caught_up(self) -> bool:
-        return self >= SyncState.APPLYING
+        return self >= MemberSyncState.APPLYING
 
 
 class FileState(IntEnum):
-    """A member's table files at one moment. Damage changes this, but not the `SyncState`."""
+    """A member's table files at one moment. Damage changes this, but not the `MemberSyncState`."""
 
     INCOMPLETE = auto()  # or not yet compared with the applied log
     DISK_FULL = auto()  # They are complete, but checkpoints fail.
@@ -37,7 +37,7 @@ class SyncEvent(Enum):
     FILES_ACCEPTED = auto()  # They are complete, or an operator has given up the missing ones.
 
 
-_State, _Event = SyncState, SyncEvent
+_State, _Event = MemberSyncState, SyncEvent
 
 TRANSITIONS = {
     (_State.CATCHING_UP, _Event.LOG_MATCHED): _State.APPLYING,
@@ -60,7 +60,7 @@ class InvalidSyncEventError(Exception):
     """A bug: the event cannot occur in the member's state."""
 
 
-def get_next_state(state: SyncState, event: SyncEvent) -> SyncState:
+def get_next_state(state: MemberSyncState, event: SyncEvent) -> MemberSyncState:
     if (state, event) not in TRANSITIONS:
         raise InvalidSyncEventError(f"event={event.name} is invalid in state={state.name}")
     return TRANSITIONS[state, event]
