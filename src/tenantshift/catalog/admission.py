@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from enum import StrEnum
+from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -31,9 +32,10 @@ from tenantshift.catalog.servers import (
     read_server,
     write_capacity,
 )
+from tenantshift.catalog.sync_states import check_durable
 from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.types import (
     CopyId,
     Footprint,
@@ -86,6 +88,8 @@ class MoveRequest(Struct, frozen=True, kw_only=True):
     strategy: Strategy = Strategy.AUTO
     preferred_strategy: Strategy = Strategy.AUTO  # applies if `strategy` is AUTO
     operation_id: str | None = None
+    is_stage_only: bool = False  # The move waits in the phase `staged` for `resume_move`.
+    ends_blocking_sessions: bool = False
 
 
 class CreationRequest(Struct, frozen=True, kw_only=True):
@@ -111,12 +115,12 @@ def get_move_keys(move: MoveRequest | MoveRecord) -> list[AnyKey]:
 
 def admit_move(transaction: RecordTransaction, move_id: str, request: MoveRequest) -> MoveRecord:
     """Reserve both servers, issue the next epoch and open the move, or raise `AdmissionError`."""
-    if reason := check_not_recovering(read_region(transaction)).moves_paused_reason:
-        raise AdmissionError(Constraint.MOVES_PAUSED, f"the region's moves are paused: {reason}")
+    _check_moves_allowed(transaction)
     placement = _read_idle_placement(transaction, request.tenant, request.source)
     source = read_server(transaction, request.source)
     target = read_server(transaction, request.target)
     _check_movable(request.tenant, placement, source.server, target.server)
+    _check_target_durable(target.server, request.is_stage_only)
     move = MoveRecord(
         id=move_id,
         tenant=request.tenant,
@@ -131,6 +135,8 @@ def admit_move(transaction: RecordTransaction, move_id: str, request: MoveReques
         phase=MovePhase.COPYING,
         events=(MoveEvent(transaction.wall_time, MovePhase.COPYING),),
         operation_id=request.operation_id,
+        is_stage_only=request.is_stage_only,
+        ends_blocking_sessions=request.ends_blocking_sessions,
     )
     reservation = Reservation(move_id, is_move=True, footprint=request.footprint)
     write_capacity(transaction, move.target, reserve_copy(target, move.target_copy, reservation))
@@ -139,6 +145,75 @@ def admit_move(transaction: RecordTransaction, move_id: str, request: MoveReques
     write_placement(transaction, move.tenant, opened)
     transaction.put(OPEN_MOVES[move_id], move)
     return move
+
+
+def admit_resumption(
+    transaction: RecordTransaction, staged: MoveRecord, is_stage_only: bool, is_escalated: bool
+) -> MoveRecord:
+    """Take both slots for the run after `staged`, or raise `AdmissionError`.
+
+    The files are reserved already, so only the slots are checked, and a cordon does not matter.
+    """
+    _check_moves_allowed(transaction)
+    move = transaction.get(OPEN_MOVES[staged.id])
+    if move is None or not move.is_idle or move.run_number != staged.run_number:
+        raise AdmissionError(Constraint.OPEN_WORKFLOW, f"{staged.id} is no longer staged")
+    if move.pause.is_paused:
+        raise AdmissionError(Constraint.OPEN_WORKFLOW, f"{move.id} is paused")
+    source, target = read_server(transaction, move.source), read_server(transaction, move.target)
+    _check_source_state(source.server)
+    _check_target_durable(target.server, is_stage_only)
+    if target.server.visible_state is ServerState.QUARANTINED:
+        raise AdmissionError(Constraint.TARGET_STATE, f"server {move.target} is quarantined")
+    if target.capacity.inbound_move_count >= (limit := target.server.limits.max_inbound_moves):
+        raise AdmissionError(
+            Constraint.INBOUND_MOVES, f"server {move.target} is at max_inbound_moves={limit}"
+        )
+    outbound = count_staged_export(_reserve_outbound_slot(source, move.id), -1)
+    reservation = Reservation(move.id, is_move=True, footprint=move.footprint)
+    inbound = _add_reservation(target.capacity, move.target_copy, reservation)
+    write_capacity(transaction, move.source, outbound)
+    write_capacity(transaction, move.target, count_staged_import(inbound, move.footprint, -1))
+    resumed = replace(
+        move,
+        phase=MovePhase.COPYING,
+        run_number=move.run_number + 1,
+        is_stage_only=is_stage_only,
+        is_escalated=is_escalated,
+        is_source_staged=False,
+        is_target_staged=False,
+    ).add_event(MoveEvent(transaction.wall_time, MovePhase.COPYING))
+    transaction.put(OPEN_MOVES[move.id], resumed)
+    return resumed
+
+
+def count_staged_import(
+    capacity: CapacityRecord, footprint: Footprint, sign: Literal[1, -1]
+) -> CapacityRecord:
+    staged = capacity.staged + footprint if sign > 0 else capacity.staged - footprint
+    return replace(capacity, staged=staged, staged_import_count=capacity.staged_import_count + sign)
+
+
+def count_staged_export(capacity: CapacityRecord, sign: Literal[1, -1]) -> CapacityRecord:
+    return replace(capacity, staged_export_count=capacity.staged_export_count + sign)
+
+
+def _check_moves_allowed(transaction: RecordTransaction) -> None:
+    if reason := check_not_recovering(read_region(transaction)).moves_paused_reason:
+        raise AdmissionError(Constraint.MOVES_PAUSED, f"the region's moves are paused: {reason}")
+
+
+def _check_target_durable(target: ServerRecord, is_stage_only: bool) -> None:
+    try:
+        if not is_stage_only:
+            check_durable(target)
+    except UnavailableError as error:
+        raise AdmissionError(Constraint.TARGET_STATE, str(error)) from None
+
+
+def _check_source_state(source: ServerRecord) -> None:
+    if source.visible_state is ServerState.QUARANTINED:
+        raise AdmissionError(Constraint.SOURCE_STATE, f"server {source.name} is quarantined")
 
 
 def choose_strategy(request: MoveRequest) -> Strategy:
@@ -224,9 +299,15 @@ def reserve_copy(
     if refusal := find_state_refusal(target.server, is_adoption):
         raise AdmissionError(Constraint.TARGET_STATE, refusal)
     _check_capacity(target, copy, reservation)
-    reservation = replace(reservation, previous_version=target.capacity.version)
-    reservations = target.capacity.reservations | {str(copy): reservation}
-    return replace(target.capacity, reservations=reservations, has_had_copies=True)
+    return _add_reservation(target.capacity, copy, reservation)
+
+
+def _add_reservation(
+    capacity: CapacityRecord, copy: CopyId, reservation: Reservation
+) -> CapacityRecord:
+    reservation = replace(reservation, previous_version=capacity.version)
+    reservations = capacity.reservations | {str(copy): reservation}
+    return replace(capacity, reservations=reservations, has_had_copies=True)
 
 
 def _check_capacity(target: ServerRecords, copy: CopyId, reservation: Reservation) -> None:
@@ -304,8 +385,7 @@ def _check_movable(
         raise AdmissionError(
             Constraint.PINNED, f"tenant {tenant} is pinned to server {source.name}; unpin it first"
         )
-    if source.visible_state is ServerState.QUARANTINED:
-        raise AdmissionError(Constraint.SOURCE_STATE, f"server {source.name} is quarantined")
+    _check_source_state(source)
     if source.driver is not target.driver:
         raise AdmissionError(
             Constraint.DRIVER,

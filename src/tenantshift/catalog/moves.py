@@ -1,7 +1,7 @@
 """The transaction functions that advance an admitted move.
 
-    copying -> handed_off -> published -> succeeded
-       `-> aborted -> rolled_back
+    staged <-> copying -> handed_off -> published -> succeeded
+       `----------`-> aborted -> rolled_back
 
 Each records a fact that a server has committed. Repeating one, or applying it after another
 orchestrator has advanced the move, changes nothing.
@@ -9,7 +9,7 @@ orchestrator has advanced the move, changes nothing.
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.admission import get_move_keys
+from tenantshift.catalog.admission import count_staged_export, count_staged_import, get_move_keys
 from tenantshift.catalog.copy_history import record_handoff_entry
 from tenantshift.catalog.keys import (
     CAPACITIES,
@@ -35,11 +35,12 @@ from tenantshift.protocol.errors import FailureCause
 from tenantshift.protocol.types import MovePhase, PauseState, UsageReport
 
 _PREVIOUS_PHASES = {
-    MovePhase.HANDED_OFF: MovePhase.COPYING,
-    MovePhase.PUBLISHED: MovePhase.HANDED_OFF,
-    MovePhase.SUCCEEDED: MovePhase.PUBLISHED,
-    MovePhase.ABORTED: MovePhase.COPYING,
-    MovePhase.ROLLED_BACK: MovePhase.ABORTED,
+    MovePhase.STAGED: (MovePhase.COPYING,),
+    MovePhase.HANDED_OFF: (MovePhase.COPYING, MovePhase.STAGED),  # Old disks can repeat a run.
+    MovePhase.PUBLISHED: (MovePhase.HANDED_OFF,),
+    MovePhase.SUCCEEDED: (MovePhase.PUBLISHED,),
+    MovePhase.ABORTED: (MovePhase.COPYING, MovePhase.STAGED),
+    MovePhase.ROLLED_BACK: (MovePhase.ABORTED,),
 }
 
 
@@ -55,6 +56,18 @@ def is_latest_move(move: MoveRecord, placement: Placement) -> bool:
     return placement.workflow_id == move.id or (is_idle and placement.epoch == move.epoch)
 
 
+def holds_target(move: MoveRecord, capacity: CapacityRecord) -> bool:
+    """Whether the target's `capacity` has the reservation of `move`, staged or not."""
+    is_staged = move.is_target_staged and capacity.staged_import_count > 0
+    return is_staged or str(move.target_copy) in capacity.reservations
+
+
+def holds_source(move: MoveRecord, capacity: CapacityRecord) -> bool:
+    """Whether the source's `capacity` counts `move`. A server's removal resets all its counts."""
+    is_staged = move.is_source_staged and capacity.staged_export_count > 0
+    return is_staged or move.id in capacity.outbound_move_ids
+
+
 def _get_totals_key(move: MoveRecord) -> Key[MoveTotals]:
     return MOVE_TOTALS[f"{move.operation_id}/{move.source}"]
 
@@ -68,13 +81,13 @@ class MoveTransitions:
         self.move = move
 
     def request_abort(self, reason: str, cause: FailureCause | None = None) -> None:
-        if self.move.phase is MovePhase.COPYING and self.move.abort_reason is None:
+        if self.move.is_undecided and self.move.abort_reason is None:
             move = replace(self.move, abort_reason=reason, failure_cause=cause)
             self._save(move, "abort_requested", reason)
 
     def set_paused(self, is_paused: bool) -> None:
         move = self.move
-        if move.phase is MovePhase.COPYING and move.pause.is_paused != is_paused:
+        if move.is_undecided and move.pause.is_paused != is_paused:
             pause = PauseState(is_paused, move.pause.version + 1)
             self._save(replace(move, pause=pause), "paused" if is_paused else "resumed", "")
 
@@ -83,14 +96,33 @@ class MoveTransitions:
         if self.move.phase is MovePhase.COPYING and not self.move.is_source_suspect:
             self._save(replace(self.move, is_source_suspect=True), "source_restarted", "")
 
+    def record_staging(self, run_number: int, blocker: str) -> None:
+        """Both servers have ended the run, so their slots are free. The files stay reserved."""
+        move, transaction = self.move, self._transaction
+        if move.run_number != run_number or move.abort_reason is not None:
+            return
+        staged = replace(
+            move,
+            is_source_staged=True,
+            is_target_staged=True,
+            is_source_suspect=False,
+            blocker=blocker or None,
+            blocked_at=move.blocked_at or (transaction.wall_time if blocker else None),
+        )
+        if self._enter_phase(staged, MovePhase.STAGED, blocker):
+            release_reservations(transaction, move.target, [move.target_copy], None)
+            target = count_staged_import(self._read_capacity(move.target), move.footprint, 1)
+            write_capacity(transaction, move.target, target)
+            source = self._remove_outbound_move(read_server(transaction, move.source).capacity)
+            write_capacity(transaction, move.source, count_staged_export(source, 1))
+
     def record_handoff(
         self, token: bytes, write_pause_ms: float | None, handoff_time: float | None = None
     ) -> None:
         """The source committed its handoff. `token` may be empty if the target is active."""
         move = replace(self.move, token=token, write_pause_ms=write_pause_ms, abort_reason=None)
-        self._enter_phase(
-            replace(move, failure_cause=None, handoff_time=handoff_time), MovePhase.HANDED_OFF
-        )
+        move = replace(move, failure_cause=None, blocker=None, handoff_time=handoff_time)
+        self._enter_phase(move, MovePhase.HANDED_OFF)
 
     def record_handoff_time(self, epoch: int, handoff_time: float) -> None:
         """Correct the tenant's history, if only the target answered before the publication."""
@@ -121,21 +153,30 @@ class MoveTransitions:
         if self.move.is_decided and self._holds_target():
             copies = [self.move.target_copy]
             release_reservations(self._transaction, self.move.target, copies, report)
+            if self.move.is_target_staged:
+                capacity = self._read_capacity(self.move.target)
+                capacity = count_staged_import(capacity, self.move.footprint, -1)
+                write_capacity(self._transaction, self.move.target, capacity)
+                self._store(replace(self.move, is_target_staged=False))
         self.finish_if_released()
 
     def release_source(self, report: UsageReport | None) -> None:
         """The export was aborted, or the retired copy is gone. `report` is as for the target."""
         if self.move.is_decided and self._holds_source():
             capacity = apply_report(read_server(self._transaction, self.move.source), report)
-            remaining = tuple(
-                other for other in capacity.outbound_move_ids if other != self.move.id
-            )
-            deleting = tuple(other for other in capacity.deleting_move_ids if other in remaining)
-            capacity = replace(capacity, outbound_move_ids=remaining, deleting_move_ids=deleting)
+            if self.move.is_source_staged:
+                capacity = count_staged_export(capacity, -1)
+                self._store(replace(self.move, is_source_staged=False))
+            capacity = self._remove_outbound_move(capacity)
             write_capacity(self._transaction, self.move.source, capacity)
             if self.move.keeps_source_copy:
                 request_repair(self._transaction, self.move.source)
         self.finish_if_released()
+
+    def _remove_outbound_move(self, capacity: CapacityRecord) -> CapacityRecord:
+        remaining = tuple(other for other in capacity.outbound_move_ids if other != self.move.id)
+        deleting = tuple(other for other in capacity.deleting_move_ids if other in remaining)
+        return replace(capacity, outbound_move_ids=remaining, deleting_move_ids=deleting)
 
     def release_outbound_slot(self) -> None:
         """The source is deleting the retired copy, whose files still count as its usage."""
@@ -188,10 +229,10 @@ class MoveTransitions:
             self.release_source(report)
 
     def _holds_target(self) -> bool:
-        return str(self.move.target_copy) in self._read_capacity(self.move.target).reservations
+        return holds_target(self.move, self._read_capacity(self.move.target))
 
     def _holds_source(self) -> bool:
-        return self.move.id in self._read_capacity(self.move.source).outbound_move_ids
+        return holds_source(self.move, self._read_capacity(self.move.source))
 
     def _read_capacity(self, server: str) -> CapacityRecord:
         return self._transaction.get(CAPACITIES[server]) or CapacityRecord()
@@ -218,15 +259,17 @@ class MoveTransitions:
             self._transaction.put(key, _add_to_totals(totals, self.move))
 
     def _enter_phase(self, move: MoveRecord, phase: MovePhase, detail: str = "") -> bool:
-        is_allowed = move.phase is _PREVIOUS_PHASES[phase]
+        is_allowed = move.phase in _PREVIOUS_PHASES[phase]
         if is_allowed:
             self._save(replace(move, phase=phase), phase, detail)
         return is_allowed
 
     def _save(self, move: MoveRecord, event_name: str, detail: str) -> None:
-        event = MoveEvent(self._transaction.wall_time, event_name, detail)
-        self.move = replace(move, events=(*move.events, event))
-        self._transaction.put(OPEN_MOVES[move.id], self.move)
+        self._store(move.add_event(MoveEvent(self._transaction.wall_time, event_name, detail)))
+
+    def _store(self, move: MoveRecord) -> None:
+        self.move = move
+        self._transaction.put(OPEN_MOVES[move.id], move)
 
 
 def _add_to_totals(totals: MoveTotals, move: MoveRecord) -> MoveTotals:

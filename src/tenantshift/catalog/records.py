@@ -1,6 +1,7 @@
 """The records of a region's catalog. `keys.py` says where each is stored. Times are Unix times."""
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from tenantshift.protocol.admin import ServerSpec
 from tenantshift.protocol.errors import FailureCause
@@ -21,6 +22,8 @@ from tenantshift.protocol.types import (
     Strategy,
     SyncState,
 )
+
+MAX_MOVE_EVENT_COUNT = 64
 
 
 class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -114,18 +117,24 @@ class CapacityRecord(Record, frozen=True, kw_only=True):
     reservations: dict[str, Reservation] = {}  # by `str(CopyId)`
     outbound_move_ids: tuple[str, ...] = ()
     deleting_move_ids: tuple[str, ...] = ()  # those of them that hold only files, and no slot
+    staged: Footprint = Footprint()
+    """The total of the staged imports. Staged moves are only counted here, and not listed, so that
+    thousands of them do not enlarge each transaction."""
+    staged_import_count: int = 0
+    staged_export_count: int = 0
 
     @property
     def reserved(self) -> Footprint:
         footprints = [r.footprint for r in self.reservations.values() if r.footprint]
-        return Footprint(
+        return self.staged + Footprint(
             sum([footprint.file_count for footprint in footprints]),
             sum([footprint.size_bytes for footprint in footprints]),
         )
 
     @property
     def reserved_tenant_count(self) -> int:
-        return sum(r.footprint is not None for r in self.reservations.values())
+        counted = [r for r in self.reservations.values() if r.footprint is not None]
+        return len(counted) + self.staged_import_count
 
     @property
     def inbound_move_count(self) -> int:
@@ -146,11 +155,14 @@ class CapacityRecord(Record, frozen=True, kw_only=True):
 
     @property
     def workflow_ids(self) -> list[str]:
+        """The workflows that hold a reservation or a slot, except staged moves."""
         return [*(r.workflow_id for r in self.reservations.values()), *self.outbound_move_ids]
 
     @property
     def is_empty(self) -> bool:
-        return not (self.placement_count or self.reservations or self.outbound_move_ids)
+        has_staged_moves = self.staged_import_count or self.staged_export_count
+        has_workflows = self.reservations or self.outbound_move_ids or has_staged_moves
+        return not (self.placement_count or has_workflows)
 
 
 class Placement(Record, frozen=True, kw_only=True, gc=False):
@@ -213,6 +225,14 @@ class MoveRecord(Record, frozen=True, kw_only=True):
     is_source_suspect: bool = False  # its disk may be old, so only the target can confirm an abort
     keeps_source_copy: bool = False  # the tenant was lost with a later server
     revival_epoch: int | None = None  # issued to the surviving copy if the other one is lost
+    run_number: int = 0  # as in `MoveParameters`
+    is_stage_only: bool = False  # In `staged`: the move waits for `resume_move`.
+    is_target_staged: bool = False  # counted in the target's `CapacityRecord.staged`
+    is_source_staged: bool = False  # counted in the source's `staged_export_count`
+    blocker: str | None = None  # what prevented the cutover of the last run
+    blocked_at: float | None = None  # when a blocker first ended a run
+    is_escalated: bool = False  # as in `MoveParameters`
+    ends_blocking_sessions: bool = False  # once the move is escalated
 
     @property
     def source_copy(self) -> CopyId:
@@ -227,6 +247,16 @@ class MoveRecord(Record, frozen=True, kw_only=True):
         return self.phase in (MovePhase.SUCCEEDED, MovePhase.ROLLED_BACK)
 
     @property
+    def is_undecided(self) -> bool:
+        """Whether the catalog knows of neither a handoff nor an abort."""
+        return self.phase in (MovePhase.COPYING, MovePhase.STAGED)
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether the move is staged and not cancelled, so that it does no work."""
+        return self.phase is MovePhase.STAGED and self.abort_reason is None
+
+    @property
     def started_at(self) -> float:
         return self.events[0].time
 
@@ -234,6 +264,11 @@ class MoveRecord(Record, frozen=True, kw_only=True):
     def is_decided(self) -> bool:
         """Whether only cleanup remains, so that the tenant is free for another workflow."""
         return self.phase in (MovePhase.PUBLISHED, MovePhase.ABORTED)
+
+    def add_event(self, event: MoveEvent) -> "MoveRecord":
+        """Return the record with `event`. A move with many runs keeps its first and last events."""
+        later_events = (*self.events[1:], event)[1 - MAX_MOVE_EVENT_COUNT :]
+        return replace(self, events=(*self.events[:1], *later_events))
 
 
 class MoveTotals(Record, frozen=True, kw_only=True):

@@ -169,6 +169,7 @@ class Administration:
             report=self._primary.build_report(),
             copies=list(state.copies.values()),
             exports=[export.move for export in state.exports.values()],
+            staged_exports=[export.move for export in state.staged_exports.values()],
             epoch_floors=dict(state.epoch_floors),
             sealed=state.sealed,
             conversion_started=state.conversion_started,

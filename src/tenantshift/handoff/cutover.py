@@ -1,14 +1,15 @@
-"""One export on the source: copy, freeze, prepare, commit the handoff, deliver the token."""
+"""One run of an export: copy, then stage, or freeze, prepare, hand off and deliver the token."""
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import structlog
 
 from tenantshift.concurrency.retry import retry_transient_errors
+from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.handoff.primary import Primary
-from tenantshift.handoff.records import ACTIVATED_ROLES, HandoffCommitted
+from tenantshift.handoff.records import ACTIVATED_ROLES, ExportStaged, HandoffCommitted
 from tenantshift.handoff.stall import StallTracker
 from tenantshift.handoff.tokens import compute_token, hash_token
 from tenantshift.protocol.commands import ActivateImport, ConfirmCopy, FreezePoint, PrepareImport
@@ -64,9 +65,27 @@ class Cutover:
         self.write_pause_ms: float | None = None
         self.activation_report: UsageReport | None = None
 
-    async def hand_off(self) -> None:
-        """Return once the handoff has committed. `RefusedError` means that the move must abort."""
+    async def run(self) -> None:
+        """Return once the move is handed off or staged. After `RefusedError` it must abort."""
         await self.unfreeze()  # A PostgreSQL freeze outlives the primary that began it.
+        if self.move.is_stage_only:
+            await self._stage()
+        else:
+            await self._hand_off()
+
+    async def _stage(self, blocker: str = "") -> None:
+        await self._copy(self._driver.stage_copy)
+        await self.unfreeze()  # Also ends any throttling of the tenant.
+        await self.close_export()
+        await self._primary.commit(ExportStaged(self.move, blocker))
+
+    async def close_export(self) -> None:
+        await self._primary.problems.tasks.retry_action(
+            f"closing the export of {self.move.move_id}",
+            lambda: self._driver.close_export(self.move),
+        )
+
+    async def _hand_off(self) -> None:
         for delay_seconds in RETRY_DELAYS_SECONDS:
             await self._catch_up()
             while self._is_paused():
@@ -101,6 +120,11 @@ class Cutover:
         await retry_transient_errors(lambda: self._driver.unfreeze(self.move), self._record_error)
 
     async def _catch_up(self) -> None:
+        await self._copy(self._driver.copy_until_caught_up)
+
+    async def _copy(
+        self, transfer: Callable[[MoveParameters, ProgressCallback], Awaitable[None]]
+    ) -> None:
         timeout_seconds, stall = self.move.progress_timeout_seconds, self.stall
         stall.start_attempt()
 
@@ -109,10 +133,7 @@ class Cutover:
             stall.record_progress(byte_count)
 
         copying = asyncio.ensure_future(
-            retry_transient_errors(
-                lambda: self._driver.copy_until_caught_up(self.move, report_progress),
-                self._record_error,
-            )
+            retry_transient_errors(lambda: transfer(self.move, report_progress), self._record_error)
         )
         try:
             while not copying.done():
@@ -140,12 +161,14 @@ class Cutover:
             async with asyncio.timeout(timeout_seconds):
                 point = await self._driver.freeze(move)
                 await reach_task_failpoint("server.after_freeze")
+                token = compute_token(server_key, move.target_copy, point.lsn, move.run_number)
                 request = PrepareImport(
                     move.target_copy,
                     point,
-                    hash_token(compute_token(server_key, move.target_copy, point.lsn)),
+                    hash_token(token),
                     self._primary.generation,
                     tenant_id,
+                    move.run_number,
                     server=move.target.name,
                     incarnation=move.target.incarnation,
                 )

@@ -44,6 +44,7 @@ class Driver(Protocol):
           has the same effect on a copy that is not frozen, and may precede `start_primary`.
         - `DeletionStarted` subclasses: the copy accepts no more requests or imported data.
         - `DeletionFinished`: the copy no longer counts as usage.
+        - `ImportStaged`: the import is durable, uses no session, and accepts no data.
         - `CopyRevived`: the data is renamed to the new epoch and serves requests.
 
         Raise `RefusedError` only if the record definitely has no effect. Raise any other error
@@ -95,7 +96,13 @@ class Driver(Protocol):
         """Source: start or resume the transfer. Return when a freeze would be short.
 
         The target's driver calls `ServerService.extend_reservation` before it outgrows its
-        reservation.
+        reservation. After `CutoverBlockedError`, the move waits or is staged.
+        """
+
+    async def stage_copy(self, move: MoveParameters, report_progress: ProgressCallback) -> None:
+        """Source: start or resume the transfer. Return when the import is complete and verified.
+
+        `close_export` follows. A later run continues from that import.
         """
 
     async def freeze(self, move: MoveParameters) -> FreezePoint:

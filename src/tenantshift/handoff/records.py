@@ -10,7 +10,7 @@ Class names and fields are a stored format.
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tenantshift.handoff.state import Handoff, LedgerState, OpenExport
+from tenantshift.handoff.state import Handoff, LedgerState, OpenExport, StagedExport
 from tenantshift.handoff.tokens import hash_token
 from tenantshift.protocol.commands import CopyEntry
 from tenantshift.protocol.errors import (
@@ -101,6 +101,21 @@ def _check_new_copy(state: LedgerState, copy: CopyId, catalog: CatalogVersion | 
     max_tenants = _require_limits(state).max_tenants
     if len(state.copies) >= max_tenants:
         raise BudgetExceededError(f"copy {copy} would exceed max_tenants={max_tenants}")
+
+
+def _require_inbound_slot(state: LedgerState, move: MoveParameters) -> None:
+    limit = _require_limits(state).max_inbound_moves
+    if state.inbound_move_count >= limit:
+        raise MoveLimitError(f"move {move.move_id} would exceed max_inbound_moves={limit}")
+
+
+def _get_run_number(entry: CopyEntry) -> int:
+    return entry.move.run_number if entry.move else 0
+
+
+def _require_running_export(state: LedgerState, move: MoveParameters) -> None:
+    if state.find_running_export(move) is None:
+        raise StaleEpochError(f"move {move.move_id} is not running")
 
 
 class KeyGenerated(BaseRecord, frozen=True):
@@ -197,13 +212,50 @@ class ImportStarted(BaseRecord, frozen=True):
 
     def check(self, state: LedgerState) -> None:
         _check_new_copy(state, self.move.target_copy, self.catalog)
-        limit = _require_limits(state).max_inbound_moves
-        if state.inbound_move_count >= limit:
-            raise MoveLimitError(f"move {self.move.move_id} would exceed max_inbound_moves={limit}")
+        _require_inbound_slot(state, self.move)
 
     def apply(self, state: LedgerState) -> None:
         move = self.move
         state.put_copy(CopyEntry(move.target_copy, CopyRole.IMPORTING, move.footprint, move))
+
+
+class ImportStaged(BaseRecord, frozen=True):
+    """The source has ended the run without a handoff, so its prepare is void."""
+
+    copy: CopyId
+    run_number: int
+
+    def check(self, state: LedgerState) -> None:
+        entry = _require_role(state, self.copy, *IMPORT_ROLES)
+        if (_get_run_number(entry), entry.is_staged) > (self.run_number, False):
+            raise AlreadyAppliedError(f"run_number={self.run_number} of {self.copy} was staged")
+
+    def apply(self, state: LedgerState) -> None:
+        entry = state.copies[self.copy]
+        assert entry.move is not None
+        move = replace(entry.move, run_number=self.run_number)
+        state.put_copy(
+            CopyEntry(self.copy, CopyRole.IMPORTING, entry.reservation, move, is_staged=True)
+        )
+
+
+class ImportResumed(BaseRecord, frozen=True):
+    """Starts a later run. An old disk may lack the end of the earlier one."""
+
+    move: MoveParameters
+
+    def check(self, state: LedgerState) -> None:
+        move = self.move
+        entry = _require_role(state, move.target_copy, *IMPORT_ROLES)
+        if _get_run_number(entry) >= move.run_number:
+            raise AlreadyAppliedError(f"run_number={move.run_number} of {move.move_id} has started")
+        if entry.is_staged:
+            _require_inbound_slot(state, move)
+
+    def apply(self, state: LedgerState) -> None:
+        copy = self.move.target_copy
+        reservation = state.copies[copy].reservation
+        state.put_copy(CopyEntry(copy, CopyRole.IMPORTING, reservation, self.move))
 
 
 class ReservationExtended(BaseRecord, frozen=True):
@@ -227,11 +279,15 @@ class ImportPrepared(BaseRecord, frozen=True):
     token_hash: bytes
     source_generation: int = 0
     tenant_id: str = ""
+    run_number: int = 0
 
     def check(self, state: LedgerState) -> None:
         """An earlier primary's prepare may have writes that were lost with that primary."""
         _require_durable(state)
-        generation = _require_role(state, self.copy, *IMPORT_ROLES).source_generation
+        entry = _require_role(state, self.copy, *IMPORT_ROLES)
+        if entry.is_staged or _get_run_number(entry) != self.run_number:
+            raise StaleEpochError(f"copy {self.copy} is not in run_number={self.run_number}")
+        generation = entry.source_generation
         if self.source_generation < generation:
             raise StaleEpochError(f"generation={generation} of the source has prepared {self.copy}")
 
@@ -266,18 +322,37 @@ class ExportStarted(BaseRecord, frozen=True):
 
     def check(self, state: LedgerState) -> None:
         move = self.move
-        if state.find_export(move) or state.is_fenced(move.target_copy):
+        known = state.find_export(move) or state.find_staged_export(move)
+        if (known and known.move.run_number >= move.run_number) or state.is_fenced(
+            move.target_copy
+        ):
             raise AlreadyAppliedError(f"move {move.move_id} has started or ended")
         _require_recent(state, self.catalog)
         _require_role(state, move.source_copy, CopyRole.ACTIVE)
-        if move.tenant in state.exports:
+        staged = state.staged_exports.get(move.tenant)
+        if move.tenant in state.exports or (staged and staged is not known):
             raise MoveLimitError(f"tenant {move.tenant} has another open export")
         limit = _require_limits(state).max_outbound_moves
         if len(state.exports) >= limit:
             raise MoveLimitError(f"move {move.move_id} would exceed max_outbound_moves={limit}")
 
     def apply(self, state: LedgerState) -> None:
+        state.staged_exports.pop(self.move.tenant, None)
         state.exports[self.move.tenant] = OpenExport(self.move)
+
+
+class ExportStaged(BaseRecord, frozen=True):
+    """Ends a run. The tenant is not frozen, and the driver has released what the export used."""
+
+    move: MoveParameters
+    blocker: str = ""
+
+    def check(self, state: LedgerState) -> None:
+        _require_running_export(state, self.move)
+
+    def apply(self, state: LedgerState) -> None:
+        export = state.exports.pop(self.move.tenant)
+        state.staged_exports[self.move.tenant] = StagedExport(export.move, self.blocker)
 
 
 class ExportPauseSet(BaseRecord, frozen=True):
@@ -289,7 +364,8 @@ class ExportPauseSet(BaseRecord, frozen=True):
             raise AlreadyAppliedError(f"move {self.move.move_id} has ended or has this pause state")
 
     def apply(self, state: LedgerState) -> None:
-        state.exports[self.move.tenant].move = self.move
+        export = state.exports[self.move.tenant]
+        export.move = replace(export.move, pause=self.move.pause)
 
 
 class HandoffCommitted(BaseRecord, frozen=True):
@@ -300,9 +376,7 @@ class HandoffCommitted(BaseRecord, frozen=True):
     time: float | None = None  # as in `Handoff`
 
     def check(self, state: LedgerState) -> None:
-        export = state.find_export(self.move)
-        if export is None or export.abort_reason is not None:
-            raise StaleEpochError(f"move {self.move.move_id} is not running")
+        _require_running_export(state, self.move)
         _require_role(state, self.move.source_copy, CopyRole.ACTIVE)
 
     def apply(self, state: LedgerState) -> None:
@@ -310,7 +384,9 @@ class HandoffCommitted(BaseRecord, frozen=True):
         del state.exports[move.tenant]
         retired = CopyEntry(move.source_copy, CopyRole.RETIRED, move=move)
         _replace_entry(state, move.source_copy, retired)
-        state.handoffs[move.tenant] = Handoff(move.epoch, move.target, self.lsn, self.time)
+        state.handoffs[move.tenant] = Handoff(
+            move.epoch, move.target, self.lsn, self.time, move.run_number
+        )
         state.raise_epoch_floor(move.target_copy)
 
 
@@ -330,7 +406,7 @@ class CopyFenced(HandoffCommitted, frozen=True):
         state.raise_epoch_floor(move.target_copy)
         if move.epoch > move.source_epoch:
             state.handoffs[move.tenant] = Handoff(move.epoch, move.target)
-        if export := state.exports.get(move.tenant):
+        if export := state.exports.get(move.tenant) or state.staged_exports.get(move.tenant):
             ExportAborted(export.move, f"copy {move.source_copy} was fenced").apply(state)
 
 
@@ -341,13 +417,16 @@ class ExportAborted(BaseRecord, frozen=True):
     def check(self, state: LedgerState) -> None:
         export = state.find_export(self.move)
         is_running = export is not None and export.abort_reason is None
-        if state.is_fenced(self.move.target_copy) and not is_running:
+        is_open = is_running or state.find_staged_export(self.move)
+        if state.is_fenced(self.move.target_copy) and not is_open:
             raise AlreadyAppliedError(f"move {self.move.move_id} was handed off or aborted")
 
     def apply(self, state: LedgerState) -> None:
         state.raise_epoch_floor(self.move.target_copy)
         if export := state.find_export(self.move):
             export.abort_reason = self.reason
+        elif state.find_staged_export(self.move):
+            del state.staged_exports[self.move.tenant]
 
 
 class ExportClosed(BaseRecord, frozen=True):
@@ -601,11 +680,14 @@ Record = (
     | CreationStarted
     | CreationFinished
     | ImportStarted
+    | ImportStaged
+    | ImportResumed
     | ReservationExtended
     | ImportPrepared
     | ImportActivated
     | ImportDiscarded
     | ExportStarted
+    | ExportStaged
     | ExportPauseSet
     | HandoffCommitted
     | CopyFenced

@@ -65,6 +65,7 @@ _ROUTES: dict[type, Callable[[_Handlers], Callable[[Any], Awaitable[Any]]]] = {
     commands.AbortExport: lambda handlers: handlers.source.abort_export,
     commands.FenceCopy: lambda handlers: handlers.source.fence_copy,
     commands.StartImport: lambda handlers: handlers.target.start_import,
+    commands.StageImport: lambda handlers: handlers.target.stage_import,
     commands.PrepareImport: lambda handlers: handlers.target.prepare_import,
     commands.ActivateImport: lambda handlers: handlers.target.activate_import,
     commands.DiscardImport: lambda handlers: handlers.target.discard_import,

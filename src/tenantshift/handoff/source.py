@@ -44,7 +44,7 @@ class Source:
         self._random = environment.random
         self._get_wall_time = environment.get_wall_time
         self._client = ServerClient(environment.network)
-        self._cutovers: dict[CopyId, Cutover] = {}
+        self._cutovers: dict[tuple[CopyId, int], Cutover] = {}  # by target copy and run number
 
     def resume_exports(self) -> None:
         """Continue the previous primary's work, so that no cutover needs the control plane."""
@@ -67,10 +67,14 @@ class Source:
         move, primary = command.move, self._primary
         if not primary.state.server_key:
             await primary.commit(KeyGenerated(self._random.randbytes(SERVER_KEY_BYTES)))
-        earlier = primary.state.exports.get(move.tenant)
+        state = primary.state
+        earlier = state.exports.get(move.tenant) or state.staged_exports.get(move.tenant)
         if earlier and earlier.move.epoch < move.epoch:
             await self._abort(earlier.move, f"superseded by move {move.move_id}", command.catalog)
             await self._wait_for_status(earlier.move, command.wait_seconds)
+        elif (export := state.find_export(move)) and export.move.run_number < move.run_number:
+            reason = f"the source has lost the end of run_number={export.move.run_number}"
+            await self._abort(export.move, reason, command.catalog)
         await primary.commit(ExportStarted(move, catalog=command.catalog))
         await primary.commit(ExportPauseSet(move, catalog=command.catalog))
         return await self._wait_for_status(move, command.wait_seconds)
@@ -99,13 +103,18 @@ class Source:
         self._start_jobs(move)
 
     def _get_cutover(self, move: MoveParameters) -> Cutover:
-        cutover = self._cutovers.pop(move.target_copy, None)
-        self._cutovers[move.target_copy] = cutover or Cutover(
+        """Return the open run's, because a delayed command may name an earlier run."""
+        export = self._primary.state.find_export(move)
+        if export and export.move.run_number != move.run_number:
+            move = export.move
+        key = move.target_copy, move.run_number
+        cutover = self._cutovers.pop(key, None)
+        self._cutovers[key] = cutover or Cutover(
             self._primary, self._client, move, self._get_wall_time
         )
         if len(self._cutovers) > RETAINED_CUTOVER_COUNT:
             del self._cutovers[next(iter(self._cutovers))]
-        return self._cutovers[move.target_copy]
+        return self._cutovers[key]
 
     def _start_jobs(self, move: MoveParameters) -> None:
         """Start whichever job the committed state of `move` calls for."""
@@ -120,7 +129,7 @@ class Source:
         move = cutover.move
         if self._primary.state.find_export(move):
             try:
-                await cutover.hand_off()
+                await cutover.run()
             except Exception as error:
                 if isinstance(error, TenantshiftError):
                     cutover.failure_cause = error.cause
@@ -145,26 +154,22 @@ class Source:
 
         description = f"activating tenant {move.tenant} on {move.target.name} after its handoff"
         delivery = primary.problems.tasks.retry_action(description, send_token_while_retired)
-        await gather_all([self._close_export(move), delivery])
-
-    async def _close_export(self, move: MoveParameters) -> None:
-        await self._primary.problems.tasks.retry_action(
-            f"closing the export of {move.move_id}", lambda: self._primary.driver.close_export(move)
-        )
+        await gather_all([cutover.close_export(), delivery])
 
     async def _roll_back(self, cutover: Cutover, reason: str) -> None:
         move, primary = cutover.move, self._primary
         logger.info("export_aborted", move_id=move.move_id, reason=reason)
         await primary.jobs.cancel(("export", move.target_copy))
         await primary.problems.tasks.retry_action(f"unfreezing {move.tenant}", cutover.unfreeze)
-        await self._close_export(move)
+        await cutover.close_export()
         cutover.abort_reason = reason
         await self._held_copies.wait_for_decision(move.source_copy)
         await primary.commit(ExportClosed(move))
 
     async def _wait_for_status(self, move: MoveParameters, wait_seconds: float) -> ExportStatus:
         cutover, jobs = self._get_cutover(move), self._primary.jobs
-        cutover.move = move  # The command has the target's latest addresses.
+        if cutover.move.run_number == move.run_number:
+            cutover.move = move  # The command has the target's latest addresses.
         self._start_jobs(move)
         await jobs.wait(wait_seconds, ("export", move.target_copy), ("roll_back", move.target_copy))
         if self._primary.state.is_handed_off(move):
@@ -176,7 +181,12 @@ class Source:
                 activation_report=cutover.activation_report,
                 handoff_time=self._primary.state.handoffs[move.tenant].time,
             )
-        is_open = self._primary.state.find_export(move) is not None
+        staged = self._primary.state.find_staged_export(move)
+        if staged and staged.move.run_number >= move.run_number:
+            return ExportStatus(
+                ExportState.STAGED, reason=staged.blocker, copied_bytes=cutover.copied_bytes
+            )
+        is_open = staged or self._primary.state.find_export(move)
         return ExportStatus(
             ExportState.RUNNING if is_open else ExportState.ABORTED,
             reason=cutover.abort_reason or cutover.stall.last_error,

@@ -22,10 +22,17 @@ from tenantshift.protocol.types import (
 
 
 class OpenExport(Struct):
-    """An outbound move. It holds a slot until it is handed off, or aborted and closed."""
+    """An outbound move. It holds a slot until it is handed off, staged, or aborted and closed."""
 
     move: MoveParameters
     abort_reason: str | None = None
+
+
+class StagedExport(Struct, frozen=True):
+    """An outbound move between two runs. It holds nothing, and its tenant is not frozen."""
+
+    move: MoveParameters  # of the run that has ended
+    blocker: str = ""  # what prevented that run's cutover
 
 
 class Handoff(Struct, frozen=True, array_like=True):
@@ -35,6 +42,7 @@ class Handoff(Struct, frozen=True, array_like=True):
     target: ServerEndpoint
     lsn: int | None = None  # of the prepare that the token activates
     time: float | None = None  # Unix time, while the copy was frozen
+    run_number: int = 0
 
 
 class LedgerState(Struct):
@@ -67,6 +75,7 @@ class LedgerState(Struct):
     conversion_hook: str | None = None  # that succeeded, or ""; None from earlier releases
     roster: Roster = {}
     server_id: str | None = None  # as in the roster; stored with the first one
+    staged_exports: dict[str, StagedExport] = {}  # by tenant; never also in `exports`
     sync_state: SyncState | None = None  # None until the incarnation's only unsynced period
 
     @property
@@ -103,6 +112,22 @@ class LedgerState(Struct):
         export = self.exports.get(move.tenant)
         return export if export and export.move.epoch == move.epoch else None
 
+    def find_running_export(self, move: MoveParameters) -> OpenExport | None:
+        """Return the export only if it is in the run of `move`, and has not been aborted."""
+        export = self.find_export(move)
+        is_running = export and export.abort_reason is None
+        return (
+            export if export and is_running and export.move.run_number == move.run_number else None
+        )
+
+    def find_staged_export(self, move: MoveParameters) -> StagedExport | None:
+        export = self.staged_exports.get(move.tenant)
+        return export if export and export.move.epoch == move.epoch else None
+
+    def has_export(self, tenant: str) -> bool:
+        """Whether a running or staged move of `tenant` has an import on another server."""
+        return tenant in self.exports or tenant in self.staged_exports
+
     def is_handed_off(self, move: MoveParameters) -> bool:
         handoff = self.handoffs.get(move.tenant)
         return handoff is not None and handoff.epoch == move.epoch
@@ -110,7 +135,8 @@ class LedgerState(Struct):
     def compute_handoff_token(self, tenant: str) -> bytes:
         """Derive the token of the tenant's latest handoff, which thus survives a failover."""
         handoff = self.handoffs[tenant]
-        return compute_token(self.server_key, CopyId(tenant, handoff.epoch), handoff.lsn)
+        copy = CopyId(tenant, handoff.epoch)
+        return compute_token(self.server_key, copy, handoff.lsn, handoff.run_number)
 
     def is_fenced(self, copy: CopyId) -> bool:
         return copy.epoch <= self.epoch_floors.get(copy.tenant, 0)
@@ -139,11 +165,11 @@ class LedgerState(Struct):
         if entry.reservation is not None:
             self.reserved += entry.reservation
             self.reserved_copy_count += 1
-            self.inbound_move_count += entry.move is not None
+            self.inbound_move_count += entry.holds_inbound_slot
 
     def remove_copy(self, copy: CopyId) -> None:
         entry = self.copies.pop(copy, None)
         if entry and entry.reservation is not None:
             self.reserved -= entry.reservation
             self.reserved_copy_count -= 1
-            self.inbound_move_count -= entry.move is not None
+            self.inbound_move_count -= entry.holds_inbound_slot

@@ -1,4 +1,4 @@
-"""The target's commands: reserve, prepare, activate and discard imports."""
+"""The target's commands: reserve, stage, prepare, activate and discard imports."""
 
 import asyncio
 import contextlib
@@ -13,6 +13,7 @@ from tenantshift.protocol.commands import (
     DiscardImport,
     PrepareImport,
     RevokeImport,
+    StageImport,
     StartImport,
 )
 from tenantshift.protocol.errors import FailureCause, StaleEpochError, attribute_errors
@@ -34,7 +35,24 @@ class Target:
             self._primary.get_resources().check_disk_space(0)  # The command repeats during a copy.
         with attribute_errors(FailureCause.TARGET):
             await self._primary.commit_reservation(record, command.move.footprint)
+        if command.move.run_number:
+            await self._resume_import(records.ImportResumed(command.move, catalog=command.catalog))
         return self._primary.get_copy_status(command.move.target_copy)
+
+    async def _resume_import(self, record: records.ImportResumed) -> None:
+        if not self._primary.is_applied(record):
+            await self._commit_between_prepares(record, record.move.target_copy)
+
+    async def stage_import(self, command: StageImport) -> CopyStatus:
+        record = records.ImportStaged(command.copy, command.run_number, catalog=command.catalog)
+        await self._commit_between_prepares(record, command.copy)
+        return self._primary.get_copy_status(command.copy)
+
+    async def _commit_between_prepares(self, record: records.Record, copy: CopyId) -> None:
+        """If `copy` is no longer an import, the role in the caller's reply says so."""
+        async with self._prepare_locks.setdefault(copy, asyncio.Lock()):
+            with contextlib.suppress(StaleEpochError):
+                await self._primary.commit(record)
 
     async def extend_reservation(self, copy: CopyId, required: Footprint) -> None:
         entry = self._primary.state.copies.get(copy)
@@ -49,7 +67,12 @@ class Target:
     async def prepare_import(self, request: PrepareImport) -> int:
         copy, point, primary = request.copy, request.point, self._primary
         record = records.ImportPrepared(
-            copy, point.lsn, request.token_hash, request.source_generation, request.tenant_id
+            copy,
+            point.lsn,
+            request.token_hash,
+            request.source_generation,
+            request.tenant_id,
+            request.run_number,
         )
         # The check must see the previous prepare, because the verification applies changes.
         async with self._prepare_locks.setdefault(copy, asyncio.Lock()):

@@ -8,13 +8,17 @@ from tenantshift.protocol.types import CopyId
 SERVER_KEY_BYTES = 32
 
 
-def compute_token(server_key: bytes, target_copy: CopyId, lsn: int | None) -> bytes:
-    """Return the token that activates `target_copy` if it was prepared at `lsn`.
+def compute_token(
+    server_key: bytes, target_copy: CopyId, lsn: int | None, run_number: int = 0
+) -> bytes:
+    """Return the token that activates `target_copy` if that run prepared it at `lsn`.
 
     A target whose disk is old may hold an earlier prepare, which lacks acknowledged writes.
     `lsn` is None in the records of version 0.1.
     """
     message = str(target_copy) if lsn is None else f"{target_copy}/{lsn}"
+    if run_number:
+        message += f"/{run_number}"
     return hmac.digest(server_key, message.encode(), "sha256")
 
 

@@ -75,6 +75,7 @@ class CopyStatus(Struct, frozen=True):
 
 class ExportState(StrEnum):
     RUNNING = "running"
+    STAGED = "staged"  # this run can never hand off, and the outbound slot is free
     HANDED_OFF = "handed_off"
     ABORTED = "aborted"  # the handoff can never commit, and the outbound slot is free
 
@@ -82,7 +83,7 @@ class ExportState(StrEnum):
 class ExportStatus(Struct, frozen=True):
     state: ExportState
     token: bytes = b""  # HANDED_OFF only
-    reason: str = ""  # why the export was aborted, or the last error of a running one
+    reason: str = ""  # why it was aborted or could not cut over, or a running one's last error
     copied_bytes: int = 0
     write_pause_ms: float | None = None  # None: no cutover yet, or measured by an earlier primary
     activation_report: UsageReport | None = None  # from the target's reply to `ActivateImport`
@@ -91,13 +92,26 @@ class ExportStatus(Struct, frozen=True):
 
 
 class StartImport(Command[CopyStatus], frozen=True):
-    """Target: reserve an inbound slot and `move.footprint`. Send it before `RunExport`."""
+    """Target: reserve an inbound slot and `move.footprint`. Send it before `RunExport`.
+
+    For a later run of a staged import, it takes the slot again.
+    """
 
     move: MoveParameters
 
 
+class StageImport(Command[CopyStatus], frozen=True):
+    """Target: close the import and free its slot. Send it once the source has staged that run.
+
+    A reply with the role `IMPORTING` proves that the run can never be activated.
+    """
+
+    copy: CopyId
+    run_number: int
+
+
 class RunExport(Command[ExportStatus], frozen=True):
-    """Source: copy the tenant and cut over. The source aborts by itself if it cannot."""
+    """Source: copy the tenant, and cut over or stage it. The source aborts if it cannot."""
 
     move: MoveParameters
     wait_seconds: float
@@ -128,6 +142,7 @@ class PrepareImport(ServerRequest[int], frozen=True):
     token_hash: bytes
     source_generation: int = 0
     tenant_id: str = ""  # of the source's copy
+    run_number: int = 0
 
 
 class ActivateImport(ServerRequest[CopyStatus], frozen=True):
@@ -301,6 +316,11 @@ class CopyEntry(Struct, frozen=True, omit_defaults=True):
     is_kept: bool = False  # only an operator deletes it: a later copy may be another tenant's
     tenant_id: str = ""
     """Random, and equal in all complete copies of a tenant. Earlier releases stored none."""
+    is_staged: bool = False  # The import is closed, and holds its reservation but no slot.
+
+    @property
+    def holds_inbound_slot(self) -> bool:
+        return self.reservation is not None and self.move is not None and not self.is_staged
 
 
 class DiskScan(Struct, frozen=True):
@@ -329,6 +349,7 @@ class ServerInventory(Struct, frozen=True):
     deletions: dict[str, tuple[DeletionEvidence, ...]] = {}  # as in `LedgerState`
     roster: Roster = {}
     server_id: str | None = None
+    staged_exports: list[MoveParameters] = []
 
 
 class GetInventory(ServerRequest[ServerInventory], frozen=True):

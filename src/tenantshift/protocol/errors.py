@@ -101,6 +101,12 @@ class MoveWaitingError(UnavailableError):
     code = "move_waiting"
 
 
+class CutoverBlockedError(MoveWaitingError):
+    """The tenant's own sessions or writes prevent a short write pause. The import is kept."""
+
+    code = "cutover_blocked"
+
+
 class NotPrimaryError(UnavailableError):
     """This member is not the primary of its server. Another member may be."""
 
@@ -172,6 +178,12 @@ class StaleEpochError(RefusedError):
     """The server has no usable copy at the request's epoch, or the epoch is below its floor."""
 
     code = "stale_epoch"
+
+
+class TransferInterruptedError(RefusedError):
+    """A transfer has lost its volatile state. The move continues with a new transfer."""
+
+    code = "transfer_interrupted"
 
 
 class StaleIncarnationError(RefusedError):

@@ -37,6 +37,7 @@ class SyncState(StrEnum):
 
 class MovePhase(StrEnum):
     COPYING = "copying"
+    STAGED = "staged"
     HANDED_OFF = "handed_off"
     PUBLISHED = "published"
     SUCCEEDED = "succeeded"
@@ -223,6 +224,11 @@ class MoveParameters(Struct, frozen=True, kw_only=True):
     max_write_pause_ms: int = 1000
     progress_timeout_seconds: float = 60.0
     pause: PauseState = PauseState()
+    run_number: int = 0
+    """Counts the resumptions of a staged move. The fields below are constant within a run."""
+    is_stage_only: bool = False  # The run ends with a staged copy, and never cuts over.
+    is_escalated: bool = False  # Sessions have blocked the cutover until a deadline.
+    ends_blocking_sessions: bool = False  # only in an escalated run
 
     @property
     def source_copy(self) -> CopyId:

@@ -178,6 +178,9 @@ class StandinDriver:
     ) -> None:
         await self._get_export(move).copy_until_caught_up(move, report_progress)
 
+    async def stage_copy(self, move: MoveParameters, report_progress: ProgressCallback) -> None:
+        await self.copy_until_caught_up(move, report_progress)
+
     async def freeze(self, move: MoveParameters) -> FreezePoint:
         return self._get_export(move).freeze()
 

@@ -146,7 +146,7 @@ class FileManager:
             :max_count
         ]
         state = self._store.ledger.state
-        is_moving = copy.id.tenant in state.exports or state.get_role(copy.id) in IMPORT_ROLES
+        is_moving = state.has_export(copy.id.tenant) or state.get_role(copy.id) in IMPORT_ROLES
         await self.join_job(FlushJob(copy.id, changes, may_compact=not is_moving))
 
     async def flush_backlog(self, copy: TenantCopy) -> None:

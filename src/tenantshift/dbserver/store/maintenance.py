@@ -88,7 +88,7 @@ class Flusher:
 
     def _is_leaving(self, copy: TenantCopy) -> bool:
         state = self._store.ledger.state
-        return copy.id.tenant in state.exports or state.get_role(copy.id) is CopyRole.RETIRED
+        return state.has_export(copy.id.tenant) or state.get_role(copy.id) is CopyRole.RETIRED
 
     def _get_priority(self, copy: TenantCopy) -> int:
         """Flushing an export's changes costs the move another round of file transfer."""

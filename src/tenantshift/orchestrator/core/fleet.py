@@ -1,5 +1,7 @@
 """The in-memory view of a region: mirrored records joined with heartbeats."""
 
+from collections.abc import Mapping
+
 from msgspec.structs import replace
 
 from tenantshift.catalog.keys import (
@@ -26,6 +28,7 @@ from tenantshift.catalog.servers import (
     check_not_recovering,
 )
 from tenantshift.orchestrator.core.heartbeats import HeartbeatTable, get_heartbeat_timeout
+from tenantshift.orchestrator.core.move_index import MoveIndex
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.membership import AssignmentReply, PostgresHosts, ServerAssignment
@@ -56,6 +59,10 @@ class FleetView:
         self.roster = mirror.get_records(ROSTER)
         self._capacities = mirror.get_records(CAPACITIES)
         self.open_moves = mirror.get_records(OPEN_MOVES)
+        """Includes the staged moves. A frequent loop uses `running_moves` or `staged_moves`."""
+        index = MoveIndex(mirror)
+        self.running_moves: Mapping[str, MoveRecord] = index.running
+        self.staged_moves = index.staged
         self.identity = self.region.identity
         """Fixed for the session, so that a step that slept through a recovery stays fenced."""
 

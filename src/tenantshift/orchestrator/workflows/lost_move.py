@@ -32,7 +32,7 @@ async def _resolve_on_source(core: OrchestratorCore, move: MoveRecord) -> bool:
         return await revive_surviving_copy(
             core, move, move.source, move.source_incarnation, move.source_copy
         )
-    if move.phase is MovePhase.COPYING:
+    if move.is_undecided:
         await MoveSteps(core, move).abort_export()
     else:
         await advance_move(core, move, "begin_revival", MoveTransitions.begin_revival)
@@ -40,7 +40,7 @@ async def _resolve_on_source(core: OrchestratorCore, move: MoveRecord) -> bool:
 
 
 async def _resolve_on_target(core: OrchestratorCore, move: MoveRecord) -> bool:
-    if move.phase is not MovePhase.COPYING:
+    if not move.is_undecided:
         return False
     if await revive_surviving_copy(
         core, move, move.target, move.target_incarnation, move.target_copy

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from tenantshift.catalog.keys import OPEN_MOVES
-from tenantshift.catalog.moves import MoveTransitions
+from tenantshift.catalog.moves import MoveTransitions, holds_source, holds_target
 from tenantshift.catalog.records import MoveRecord
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.consistency.live_copy import fetch_placement
@@ -36,6 +36,9 @@ class MoveWorkflow(Workflow[MoveRecord]):
     def get_servers(self, record: MoveRecord) -> Sequence[str]:
         return record.source, record.target
 
+    def is_open(self, record: MoveRecord) -> bool:
+        return not record.is_idle
+
     def is_interrupted(self, previous: MoveRecord, current: MoveRecord) -> bool:
         is_changed = (previous.abort_reason, previous.pause) != (
             current.abort_reason,
@@ -50,7 +53,7 @@ class MoveWorkflow(Workflow[MoveRecord]):
         match record.phase:
             case MovePhase.COPYING if record.abort_reason is None:
                 await steps.copy_tenant()
-            case MovePhase.COPYING:
+            case MovePhase.COPYING | MovePhase.STAGED:
                 await gather_all([steps.abort_export(), steps.discard_import()])
             case MovePhase.HANDED_OFF | MovePhase.PUBLISHED if await self._is_reviving(record):
                 await finish_source_revival(self._core, record)
@@ -82,12 +85,12 @@ class MoveWorkflow(Workflow[MoveRecord]):
     async def _release_servers(self, move: MoveRecord, steps: MoveSteps) -> None:
         """Release each side on its own confirmation, so a dead server holds only its own slot."""
         fleet, releases = self._core.fleet, []
-        if move.id in fleet.get_capacity(move.source).outbound_move_ids:
+        if holds_source(move, fleet.get_capacity(move.source)):
             is_published = move.phase is MovePhase.PUBLISHED
             releases.append(
                 release_retired_copy(self._core, move) if is_published else steps.abort_export()
             )
-        is_reserved = str(move.target_copy) in fleet.get_capacity(move.target).reservations
+        is_reserved = holds_target(move, fleet.get_capacity(move.target))
         if is_reserved and move.phase is MovePhase.ABORTED:
             releases.append(steps.discard_import())
         if releases:

@@ -25,6 +25,7 @@ from tenantshift.protocol.commands import (
     ExportStatus,
     FenceCopy,
     RunExport,
+    StageImport,
     StartImport,
 )
 from tenantshift.protocol.drivers import DRIVERS
@@ -78,8 +79,22 @@ class MoveSteps:
             status = _HANDED_OFF_WITHOUT_TOKEN
         if status.state is ExportState.HANDED_OFF:
             await self._publish_handoff(status)
+        elif status.state is ExportState.STAGED:
+            await self._stage_import(status.reason)
         else:
             await self._record_export_status(status)
+
+    async def _stage_import(self, blocker: str) -> None:
+        move = self._move
+        command = StageImport(move.target_copy, move.run_number, **self._get_target_header())
+        with attribute_errors(FailureCause.TARGET):
+            status = await self._send(command)
+        if status.role is CopyRole.IMPORTING:
+            await self._advance(
+                "stage", lambda change: change.record_staging(move.run_number, blocker)
+            )
+        else:
+            await self.record_import_status(status)
 
     async def _publish_handoff(self, export: ExportStatus) -> None:
         """Record the handoff and publish in one transaction, unless the target is slow or down."""
@@ -223,6 +238,8 @@ class MoveSteps:
             strategy=move.strategy,
             footprint=move.footprint,
             pause=move.pause,
+            run_number=move.run_number,
+            is_stage_only=move.is_stage_only,
             max_write_pause_ms=settings.max_write_pause_ms or default_pause_ms,
             progress_timeout_seconds=settings.move_progress_timeout_seconds,
         )

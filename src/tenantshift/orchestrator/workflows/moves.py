@@ -45,6 +45,32 @@ async def start_move(
     return move
 
 
+async def resume_move(
+    core: OrchestratorCore,
+    move: MoveRecord,
+    guard_keys: Sequence[AnyKey] = (),
+    guard: Callable[[RecordTransaction], None] = lambda transaction: None,
+    *,
+    is_stage_only: bool = False,
+    is_escalated: bool = False,
+) -> MoveRecord:
+    """Admit the next run of a staged move, or raise `AdmissionError`.
+
+    With `is_stage_only`, the run brings the copy up to date and stages it again. For `guard`, see
+    `start_move`.
+    """
+
+    def admit_guarded_run(transaction: RecordTransaction) -> MoveRecord:
+        guard(transaction)
+        return admission.admit_resumption(transaction, move, is_stage_only, is_escalated)
+
+    reach_failpoint("orchestrator.before_resume")
+    keys = [OPEN_MOVES[move.id], *admission.get_move_keys(move), *guard_keys]
+    resumed = await core.catalog.transact(keys, admit_guarded_run)
+    reach_failpoint("orchestrator.after_resume")
+    return resumed
+
+
 def _restrict_strategy(core: OrchestratorCore, request: MoveRequest) -> MoveRequest:
     """`auto` must not pick a strategy that the source lacks."""
     heartbeats = core.fleet.heartbeats.get_recent_heartbeats(request.source)

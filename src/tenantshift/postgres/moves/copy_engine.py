@@ -8,12 +8,19 @@ from tenantshift.protocol.commands import FreezePoint
 
 
 class CopySource(Protocol):
-    """Sends one database to a `CopyTarget`. A caller's timeout does not cancel its work."""
+    """One transfer of a database to a `CopyTarget`. A caller's timeout does not cancel its work.
+
+    Each run of a move has a new transfer. So has each `TransferInterruptedError` of either side.
+    """
+
+    async def stage(self, report_progress: ProgressCallback) -> None:
+        """Return once the target has a complete and verified copy, and all that resumes it."""
 
     async def catch_up(self, report_progress: ProgressCallback, suspends_work: bool) -> None:
         """Return once the remaining changes fit into a write pause.
 
         With `suspends_work`, both servers suspend their other copies until the cutover ends.
+        `CutoverBlockedError` names a session or a table that prevents a short pause.
         """
 
     async def freeze(self) -> FreezePoint:
@@ -27,7 +34,7 @@ class CopySource(Protocol):
 
 
 class CopyTarget(Protocol):
-    """Stores what a `CopySource` sends."""
+    """Stores what one transfer sends. An earlier one may have left a partial or complete copy."""
 
     async def apply_batch(self, request: ApplyBatch) -> list[str] | None:
         """Return the results of the batch's steps, or None while they are still running."""

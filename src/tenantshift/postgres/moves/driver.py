@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Callable, Mapping
-from functools import partial
 from typing import Any
 
 from tenantshift.handoff import records
@@ -19,7 +18,7 @@ from tenantshift.postgres.moves.asynchronous_handoff import AsynchronousFreezes
 from tenantshift.postgres.moves.audit import list_unmanaged_data, scan_server
 from tenantshift.postgres.moves.committer import LedgerCommitter
 from tenantshift.postgres.moves.conversion_check import ConversionCheck
-from tenantshift.postgres.moves.copy_engine import CopySource
+from tenantshift.postgres.moves.copy_engine import CopySource, CopyTarget
 from tenantshift.postgres.moves.handoff_rename import HandoffRename
 from tenantshift.postgres.moves.incoming import IncomingContext, IncomingMove
 from tenantshift.postgres.moves.outgoing import OutgoingContext, OutgoingMove
@@ -142,14 +141,14 @@ class PostgresDriver:
             self.names,
             self.lifecycle.roles,
             context.gateways,
-            partial(Import, self._import_context),
+            self._start_import,
         )
         self._outgoing: dict[CopyId, OutgoingMove] = {}  # by the target's copy
         self._incoming: dict[CopyId, IncomingMove] = {}
         self._interrupted_imports = {
             copy
             for copy, entry in self.ledger.state.copies.items()
-            if entry.role in records.IMPORT_ROLES
+            if entry.role in records.IMPORT_ROLES and not entry.is_staged
         }
         self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
         self._rename: Rename | None = None  # commits with the committer's current record
@@ -337,6 +336,8 @@ class PostgresDriver:
                 await self._close_import(copy)
                 await self.lifecycle.partial_imports.check_revival(copy)
                 self._rename = await self.lifecycle.plan_activation(copy, revived)
+            case records.ImportStaged(copy=copy):
+                await self._close_import(copy)
             case records.TenantDeleted(copy=copy):
                 # An operator may have restored the tenant's database under its name.
                 if self.ledger.state.get_role(copy) is CopyRole.ACTIVE:
@@ -358,6 +359,11 @@ class PostgresDriver:
         match record:
             case records.HandoffCommitted(move=move):
                 self._end_cutover(move)
+            case (
+                records.ImportStaged(copy=copy)
+                | records.ImportResumed(move=MoveParameters(target_copy=copy))
+            ):
+                await self._close_import(copy)  # A delayed batch may have opened it again.
             case (
                 records.ImportStarted(move=MoveParameters(target_copy=copy))
                 | records.CreationStarted(spec=InitialCopySpec(copy=copy))
@@ -427,15 +433,26 @@ class PostgresDriver:
     async def copy_until_caught_up(
         self, move: MoveParameters, report_progress: ProgressCallback
     ) -> None:
+        outgoing = await self._provide_outgoing_move(move)
+        await outgoing.copy_until_caught_up(report_progress)
+
+    async def stage_copy(self, move: MoveParameters, report_progress: ProgressCallback) -> None:
+        outgoing = await self._provide_outgoing_move(move)
+        await outgoing.stage_copy(report_progress)
+
+    async def _provide_outgoing_move(self, move: MoveParameters) -> OutgoingMove:
         if move.target_copy in self._freezes.revoked_imports:
             raise build_interruption_error(move.target_copy)
         await self._get_fence(move).check_open()
-        outgoing = self._outgoing.setdefault(
+        return self._outgoing.setdefault(
             move.target_copy, OutgoingMove(self._outgoing_context, move)
         )
-        await outgoing.copy_until_caught_up(report_progress)
 
-    async def _start_export(self, move: MoveParameters) -> CopySource:
+    def _start_import(self, copy: CopyId, transfer_id: bytes) -> CopyTarget:
+        is_prepared = self.ledger.state.get_role(copy) is CopyRole.PREPARED
+        return Import(self._import_context, copy, transfer_id, is_prepared)
+
+    async def _start_export(self, move: MoveParameters, transfer_id: bytes) -> CopySource:
         database = self.names.get_name(move.source_copy)
         footprint = await self.usage.measure_database(database)
         rate = self.usage.compute_request_rate(database)
@@ -444,6 +461,7 @@ class PostgresDriver:
             self._export_context,
             self._export_gate,
             move,
+            transfer_id,
             database,
             footprint,
             self.names.get_original_name(move.source_copy),
@@ -503,7 +521,8 @@ class PostgresDriver:
             await outgoing.stop_copy()
 
     def _require_incoming_move(self, copy: CopyId) -> IncomingMove:
-        if self.ledger.state.get_role(copy) not in records.IMPORT_ROLES:
+        entry = self.ledger.state.copies.get(copy)
+        if entry is None or entry.role not in records.IMPORT_ROLES or entry.is_staged:
             raise StaleEpochError(f"copy {copy} is not being imported")
         if copy in self._interrupted_imports:
             raise build_interruption_error(copy)

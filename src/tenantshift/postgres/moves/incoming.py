@@ -1,7 +1,10 @@
 """The target's volatile state of one move."""
 
+import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
+
+import msgspec
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.access.hba import HbaCheck
@@ -38,6 +41,9 @@ class IncomingMove:
         self._copy = copy
         self._access: AccessImport | None = None
         self._target: CopyTarget | None = None
+        self._transfer_id = b""
+        self._transfer_lock = asyncio.Lock()
+        self._is_closed = False
 
     async def provide_access(self, request: ProvideAccess) -> None:
         context = self._context
@@ -51,19 +57,30 @@ class IncomingMove:
         await self._access.provide_access(request.access)
 
     async def apply_batch(self, request: ApplyBatch) -> list[str] | None:
-        if self._target is None:
-            self._target = self._context.start_copy(self._copy, request.transfer_id)
+        async with self._transfer_lock:
+            if request.transfer_id > self._transfer_id and request.sequence == 1:
+                await self._replace_transfer(request.transfer_id)
+        if self._target is None or request.transfer_id != self._transfer_id:
+            raise build_interruption_error(self._copy)
         return await self._target.apply_batch(request)
 
+    async def _replace_transfer(self, transfer_id: bytes) -> None:
+        if self._target:
+            await self._target.close()
+        if not self._is_closed:
+            self._target = self._context.start_copy(self._copy, transfer_id)
+            self._transfer_id = transfer_id
+
     async def verify_import(self, point: FreezePoint) -> None:
-        if self._target is None or self._access is None:
+        if self._target is None or self._access is None or self._transfer_lock.locked():
             raise build_interruption_error(self._copy)
-        self._target.check_freeze_point(point)
+        self._target.check_freeze_point(msgspec.msgpack.decode(point.changes, type=FreezePoint))
         names = self._context.names
         name_check = names.check_name_unused(names.get_original_name(self._copy))
         await gather_all([self._access.verify_access(), name_check])
 
     async def close(self) -> None:
+        self._is_closed = True
         if self._access:
             await self._access.close()
         if self._target:

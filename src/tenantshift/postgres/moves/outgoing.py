@@ -1,7 +1,13 @@
 """The source's volatile state of one move."""
 
-from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+import contextlib
+import itertools
+import secrets
+import struct
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from dataclasses import dataclass, field
+
+import msgspec
 
 from tenantshift.concurrency.tasks import gather_pair
 from tenantshift.handoff.driver import ProgressCallback
@@ -13,6 +19,7 @@ from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.postgres.state.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.export import ExportContext
 from tenantshift.protocol.commands import FreezePoint
+from tenantshift.protocol.errors import TransferInterruptedError, UnavailableError
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import MoveParameters
 
@@ -24,8 +31,14 @@ class OutgoingContext:
     exports: ExportContext
     names: DatabaseNames
     standbys: StandbyMonitor
-    start_copy: Callable[[MoveParameters], Awaitable[CopySource]]
+    start_copy: Callable[[MoveParameters, bytes], Awaitable[CopySource]]
+    """Takes the move and the transfer ID."""
     is_paused: Callable[[MoveParameters], bool]
+    _sequence: Iterator[int] = field(default_factory=itertools.count)
+
+    def issue_position(self) -> int:
+        """Return a number above those of all earlier calls, in earlier generations too."""
+        return (self.exports.server.generation << 32) + next(self._sequence)
 
 
 class OutgoingMove:
@@ -35,35 +48,68 @@ class OutgoingMove:
         self._context = context
         self._move = move
         self._server = context.exports.server
-        self.access = AccessExport(self._server, context.exports.network, context.names, move)
+        self.access = self._build_access()
         self.property_digest = ""
         """The database's properties at the latest check. The handoff compares them again."""
         self._source: CopySource | None = None
         self._has_failed_check = False
 
-    async def copy_until_caught_up(self, report_progress: ProgressCallback) -> None:
+    @contextlib.asynccontextmanager
+    async def _end_interrupted_transfer(self) -> AsyncIterator[None]:
+        """Make the caller's retry start a new transfer, which also sends the roles again."""
+        try:
+            yield
+        except TransferInterruptedError as error:
+            await self.wait_for_fence()
+            await self.stop_copy()
+            self.access = self._build_access()
+            raise UnavailableError(str(error), cause=error.cause) from None
+
+    def _build_access(self) -> AccessExport:
+        context = self._context
+        return AccessExport(self._server, context.exports.network, context.names, self._move)
+
+    async def _provide_source(self) -> CopySource:
         context, move = self._context, self._move
-        database = context.names.get_name(move.source_copy)
         if self._source is None:
             await install_plpgsql(self._server)
-            await read_property_digest(self._server, database)  # It refuses before the copy.
+            # This refuses a database that cannot move, before the copy.
+            await read_property_digest(self._server, context.names.get_name(move.source_copy))
             await self.access.send_changes()
-            self._source = await context.start_copy(move)
+            # Later transfers compare greater. The random part distinguishes those of an old disk.
+            order = struct.pack(">IQ", move.run_number, context.issue_position())
+            self._source = await context.start_copy(move, order + secrets.token_bytes(8))
+        return self._source
+
+    async def stage_copy(self, report_progress: ProgressCallback) -> None:
+        async with self._end_interrupted_transfer():
+            source = await self._provide_source()
+            await source.stage(report_progress)
+
+    async def copy_until_caught_up(self, report_progress: ProgressCallback) -> None:
+        async with self._end_interrupted_transfer():
+            await self._catch_up(await self._provide_source(), report_progress)
+
+    async def _catch_up(self, source: CopySource, report_progress: ProgressCallback) -> None:
+        context, move = self._context, self._move
+        database = context.names.get_name(move.source_copy)
         # A move that cannot cut over now must not suspend its servers' other moves.
         is_paused, had_failed_check = context.is_paused(move), self._has_failed_check
         self._has_failed_check = True
-        await self._source.catch_up(report_progress, not (is_paused or had_failed_check))
+        await source.catch_up(report_progress, not (is_paused or had_failed_check))
         await context.standbys.confirm_cutover(ServerClient(context.exports.network), move.target)
         await self.access.prepare_cutover(await context.exports.gateways.prepare_cutover(move))
         self.property_digest = await read_property_digest(self._server, database)
         self._has_failed_check = False
         if had_failed_check and not is_paused:
-            await self.copy_until_caught_up(report_progress)
+            await self._catch_up(source, report_progress)
 
     async def freeze(self) -> FreezePoint:
+        """The result contains the transfer's own point, whose `lsn` restarts in each transfer."""
         assert self._source is not None
-        point, _ = await gather_pair(self._source.freeze(), self.access.send_changes())
-        return point
+        async with self._end_interrupted_transfer():
+            point, _ = await gather_pair(self._source.freeze(), self.access.send_changes())
+        return FreezePoint(self._context.issue_position(), b"", msgspec.msgpack.encode(point))
 
     async def wait_for_fence(self) -> None:
         if self._source:

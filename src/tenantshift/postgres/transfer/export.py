@@ -93,6 +93,7 @@ class Export:
         context: ExportContext,
         gate: WorkGate,
         move: MoveParameters,
+        transfer_id: bytes,
         database: str,
         footprint: Footprint,
         original_name: str | None,
@@ -109,7 +110,9 @@ class Export:
         self._locks = AdvisoryLocks(context.server, database)
         self._grace_seconds = move.max_write_pause_ms / 1000 * GRACE_FRACTION
         self._report_progress: ProgressCallback = lambda byte_count: None
-        self._sender = StepSender(context.network, move, lambda count: self._report_progress(count))
+        self._sender = StepSender(
+            context.network, move, transfer_id, lambda count: self._report_progress(count)
+        )
         self._sessions: list[SqlSession] = []
         self._stream: ChangeStream | None = None
         self._lock_watchdog: LockWatchdog | None = None
@@ -123,6 +126,10 @@ class Export:
         self._copying = self._start_task(self._copy_everything(footprint, original_name))
         self._start_task(self._occupy_gate())
         self._start_task(self._run_watchdog())
+
+    async def stage(self, report_progress: ProgressCallback) -> None:
+        self._report_progress = report_progress
+        await self._wait_for_task(self._copying)
 
     async def catch_up(self, report_progress: ProgressCallback, suspends_work: bool = True) -> None:
         self._report_progress = report_progress

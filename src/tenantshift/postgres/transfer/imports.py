@@ -105,7 +105,9 @@ class Import:
     The first session runs the sequential steps. The others run parallel steps and tenant code.
     """
 
-    def __init__(self, context: ImportContext, copy: CopyId, transfer_id: bytes) -> None:
+    def __init__(
+        self, context: ImportContext, copy: CopyId, transfer_id: bytes, is_prepared: bool
+    ) -> None:
         self._context = context
         self._copy = copy
         self._database = format_database_name(copy)
@@ -119,7 +121,7 @@ class Import:
         self._early_steps: list[messages.Step] | None = []  # None once the schema is confirmed
         self._has_early_error = False
         self._partial_imports = PartialImports(context.server)
-        self._may_be_prepared = self._is_partial = False
+        self._may_be_prepared, self._is_partial = is_prepared, False
 
     async def apply_batch(self, request: messages.ApplyBatch) -> list[str] | None:
         if request.transfer_id != self._transfer_id:

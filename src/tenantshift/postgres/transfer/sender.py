@@ -1,7 +1,6 @@
 """Batches an export's steps, and compares the target's results with the source's."""
 
 import asyncio
-import secrets
 from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any
@@ -41,12 +40,16 @@ class StepSender:
     """Batches wait in a short queue, so both servers work at the same time."""
 
     def __init__(
-        self, network: Network, move: MoveParameters, report_progress: Callable[[int], None]
+        self,
+        network: Network,
+        move: MoveParameters,
+        transfer_id: bytes,
+        report_progress: Callable[[int], None],
     ) -> None:
         self._client = ServerClient(network)
         self._move = move
         self._report_progress = report_progress
-        self._transfer_id = secrets.token_bytes(16)
+        self._transfer_id = transfer_id
         self._sequence = 0
         self._steps: list[Step] = []
         self._size_bytes = 0
