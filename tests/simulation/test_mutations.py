@@ -103,7 +103,7 @@ def skip_epoch_check(patch):
 
 def omit_lsn_from_token(patch):
     for module in (cutover, ledger_state):
-        patch(module, "compute_token", lambda key, copy, _: tokens.compute_token(key, copy, None))
+        patch(module, "compute_token", lambda key, copy, *_: tokens.compute_token(key, copy, None))
 
 
 MUTATIONS = {
