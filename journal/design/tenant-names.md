@@ -16,8 +16,13 @@ reads the reservation. A region whose catalog may lack tenants, as during a reco
 A region announces itself with each lookup, and the receiver stores that before it answers. Storing it had been rejected because a removed region would block creations for ever, so
 `region forget` now exists. The command line's own check of new regions is deleted.
 
-**Remainder.** A catalog can lose the stored list. A running orchestrator still remembers it, and the next lookup stores it again. A duplicate therefore needs a catalog loss, and a restart of the
-orchestrator with flags from before the region, between two of that region's creations. A periodic announcement would only shorten that window.
-`test_rebuilt_catalog_refuses_a_name_of_a_region_that_was_added_later` is its expected failure.
+**A lost catalog.** The list of regions was first a record of its own, which only a running orchestrator could restore. A periodic announcement would have shortened that window without closing it.
+The list is now an entry of the roster, which every server stores, a rebuilt server receives again, and a recovery merges. A lookup that changes the entry is answered only after a server has stored it and can detect an
+older catalog. A creation fails if the entry gains a region that it has not asked, because a recovery can finish between its lookup and its commit.
+
+## What remains
+
+In run A, region `us` announces itself. Then the catalog of `eu` and each of its servers that stored that lose their disks, or it has no server, and its orchestrators restart with flags that lack `us`.
+In run B, `us` never existed. Every process and disk of `eu` has the same state in both, and in B it must create tenants. Nothing that `us` sends can be relied on, because it may be cut off.
 
 **Tests.** `tests/operator/test_regions.py`, `tests/unit/orchestrator/test_name_reservations.py`, `tests/postgres/adoption/test_names_across_regions.py`.

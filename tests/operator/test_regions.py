@@ -153,7 +153,6 @@ def test_api_refuses_a_name_of_a_region_that_was_added_later(create_cluster):
     cluster.run_json("tenant", "create", "acme", "--region=eu")
 
 
-@pytest.mark.xfail(reason="W15", raises=AssertionError, strict=True)
 def test_rebuilt_catalog_refuses_a_name_of_a_region_that_was_added_later(create_cluster):
     cluster = create_cluster(servers=SERVERS[:1], orchestrator_count=1, app_server_count=0)
     orchestrator = cluster.get_process("orchestrator-eu-0")  # Keeps the flags of this start.

@@ -26,7 +26,7 @@ REGION_NAME = "state"
 REGION = Table("fleet/region/", RegionRecord, is_rarely_written=True)[REGION_NAME]
 SERVERS = Table("fleet/server/", ServerRecord)
 REMOVED_SERVERS = Table("fleet/removed-server/", ServerRecord)
-ROSTER = Table("fleet/roster/", RosterEntry)  # by server name; see `protocol.roster`
+ROSTER = Table("fleet/roster/", RosterEntry, is_rarely_written=True)  # see `protocol.roster`
 CAPACITIES = Table("fleet/ledger/", CapacityRecord)
 OPEN_MOVES = Table("fleet/move/", MoveRecord)
 MOVE_TOTALS = Table("fleet/move-totals/", MoveTotals)  # OPERATION_ID/SOURCE

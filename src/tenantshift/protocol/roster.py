@@ -9,6 +9,9 @@ from collections.abc import Container, Mapping
 RosterEntry = dict[str, int]  # change counts by `server_id`
 Roster = dict[str, RosterEntry]  # by server name
 
+REGIONS_ENTRY_NAME = "@regions"
+"""No server can have this name. Its entry lists the other regions, as `REGION URL` for each URL."""
+
 
 def list_joined_ids(entry: Mapping[str, int] | None) -> list[str]:
     return [server_id for server_id, count in (entry or {}).items() if count % 2]

@@ -37,13 +37,14 @@ async def test_stalled_request_cannot_take_a_name_whose_reservation_was_revoked(
     await region.fleet.call_admin(create_late)
 
 
+@pytest.mark.parametrize("known_urls", [{}, {"ap": []}])
 @simulate
-async def test_request_of_the_only_region_stops_when_a_region_announces_itself(region):
+async def test_request_stops_when_a_region_that_it_did_not_ask_appears(region, known_urls):
     def announce_region(transaction):
-        transaction.put(name_reservations.OTHER_REGIONS, {"us": []})
+        transaction.put(name_reservations.OTHER_REGIONS, {"us http://us": 1})
 
     async def create_late(api):
-        async with name_reservations.hold_reservation(api.core, ["acme"], {}):
+        async with name_reservations.hold_reservation(api.core, ["acme"], known_urls):
             await run_unguarded(api.core.catalog.transact([], announce_region))
             with pytest.raises(UnavailableError, match="a region was added"):
                 await api.tenants.create_tenants([TenantSpec(name="acme")])

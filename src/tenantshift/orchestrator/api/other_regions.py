@@ -19,11 +19,15 @@ from tenantshift.orchestrator.api.name_reservations import (
     hold_reservation,
     list_reserved_names,
     merge_region_urls,
+    parse_region_urls,
+    set_region_urls,
 )
+from tenantshift.orchestrator.consistency.roster import store_roster_entry
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.session.services import Services
 from tenantshift.protocol.admin import MAX_BATCH_SIZE, ErrorView, TenantSelection
 from tenantshift.protocol.errors import RefusedError, UnavailableError
+from tenantshift.protocol.roster import REGIONS_ENTRY_NAME, RosterEntry, merge_entries
 from tenantshift.runtime.credentials import Credentials, contains_token
 
 LOOKUP_TIMEOUT = aiohttp.ClientTimeout(total=3)
@@ -53,7 +57,8 @@ class OtherRegions:
     ) -> None:
         self._region = region
         self._configured_urls = {name: urls for name, urls in region_urls.items() if name != region}
-        self._announced_urls: RegionUrls = {}  # as last stored, for a catalog that loses them
+        self._known_entry: RosterEntry = {}  # outlives the catalog of a region without servers
+        self._witnessed_entry: RosterEntry = {}
         self._announcement = msgspec.json.encode((region, region_urls.get(region, ()))).decode()
         self._http = http
         self._get_credentials = get_credentials
@@ -73,26 +78,27 @@ class OtherRegions:
                 f"region {region} is in this orchestrator's flags: remove its servers and hosts "
                 "from the fleet, and run `tenantshift up FLEET.toml` and `tenantshift restart`"
             )
-        await self._store_region(region, None)
+        await self._store_region(region, [])
 
-    async def _store_region(self, region: str, urls: list[str] | None) -> None:
-        def store(transaction: RecordTransaction) -> RegionUrls:
+    async def _store_region(self, region: str, urls: list[str]) -> None:
+        def store(transaction: RecordTransaction) -> RosterEntry:
             stored = transaction.get(OTHER_REGIONS)
-            updated = dict(self._announced_urls if stored is None else stored)
-            updated.pop(region, None)
-            if urls is not None:
-                updated[region] = urls
+            updated = set_region_urls(merge_entries(stored, self._known_entry), region, urls)
             if updated != stored:
                 transaction.put(OTHER_REGIONS, updated)
             return updated
 
-        catalog = self._get_services().core.catalog
-        self._announced_urls = await catalog.transact([OTHER_REGIONS], store)
+        core = self._get_services().core
+        entry = await core.catalog.transact([OTHER_REGIONS], store)
+        self._known_entry = merge_entries(self._known_entry, entry)
+        if entry != self._witnessed_entry:
+            await store_roster_entry(core, REGIONS_ENTRY_NAME, entry)
+            self._witnessed_entry = entry
 
     def _get_known_urls(self, core: OrchestratorCore) -> RegionUrls:
-        if (stored := core.catalog.mirror.get_record(OTHER_REGIONS)) is not None:
-            self._announced_urls = stored
-        return merge_region_urls(self._configured_urls, self._announced_urls)
+        stored = core.catalog.mirror.get_record(OTHER_REGIONS)
+        self._known_entry = merge_entries(stored, self._known_entry)
+        return merge_region_urls(self._configured_urls, parse_region_urls(self._known_entry))
 
     async def list_used_names(self, names: Sequence[str]) -> list[str]:
         """Answer another region. A name that is not returned has no tenant and no reservation."""

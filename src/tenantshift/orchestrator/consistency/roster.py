@@ -10,11 +10,12 @@ from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.server_lifecycle import get_lifecycle_keys, join_roster
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import gather_all, map_concurrently
+from tenantshift.orchestrator.consistency.witnesses import store_change_evidence
 from tenantshift.orchestrator.core.command_sender import get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.commands import MergeRoster
-from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.roster import Roster, list_joined_ids, mark_removed
+from tenantshift.protocol.errors import TenantshiftError, UnavailableError
+from tenantshift.protocol.roster import Roster, RosterEntry, list_joined_ids, mark_removed
 from tenantshift.protocol.types import ServerState
 
 MERGE_TIMEOUT_SECONDS = 2.0
@@ -47,6 +48,15 @@ async def publish_roster_entries(core: OrchestratorCore, names: Iterable[str]) -
     if entries := {name: fleet.roster[name] for name in names if name in fleet.roster}:
         witnesses = [fleet.servers[name] for name in fleet.list_witnesses()]
         await gather_all(_merge_roster(core, server, entries) for server in witnesses)
+
+
+async def store_roster_entry(core: OrchestratorCore, name: str, entry: RosterEntry) -> None:
+    """Return once a recovery would restore `entry`, which the catalog has, if a server exists."""
+    witnesses = [core.fleet.servers[witness] for witness in core.fleet.list_witnesses()]
+    results = await gather_all(_merge_roster(core, server, {name: entry}) for server in witnesses)
+    if witnesses and not any(results):
+        raise UnavailableError("no server of the region is available to store its roster")
+    await store_change_evidence(core)
 
 
 def forget_servers(transaction: RecordTransaction, absent_ids: dict[str, list[str]]) -> None:

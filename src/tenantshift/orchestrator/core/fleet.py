@@ -34,7 +34,7 @@ from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.membership import AssignmentReply, PostgresHosts, ServerAssignment
 from tenantshift.protocol.problems import ASYNCHRONOUS_COMMITS, Problem
 from tenantshift.protocol.resources import ServerResources
-from tenantshift.protocol.roster import list_joined_ids
+from tenantshift.protocol.roster import REGIONS_ENTRY_NAME, list_joined_ids
 from tenantshift.protocol.types import (
     CatalogVersion,
     Durability,
@@ -222,7 +222,7 @@ class FleetView:
             server = self.servers.get(name)
             own_id = server.server_id if server else None
             server_ids = [other for other in list_joined_ids(entry) if other != own_id]
-            if server_ids and not (server and server.is_lost):
+            if server_ids and not (server and server.is_lost) and name != REGIONS_ENTRY_NAME:
                 absent[name] = server_ids
         return absent
 

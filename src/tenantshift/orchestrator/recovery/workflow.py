@@ -44,7 +44,13 @@ from tenantshift.protocol.commands import (
 )
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
-from tenantshift.protocol.roster import Roster, RosterEntry, list_roster_changes, merge_entries
+from tenantshift.protocol.roster import (
+    REGIONS_ENTRY_NAME,
+    Roster,
+    RosterEntry,
+    list_roster_changes,
+    merge_entries,
+)
 from tenantshift.protocol.types import CatalogVersion, CopyId
 
 MAX_CONCURRENT_CALLS = 32
@@ -165,7 +171,7 @@ class _Attempt:
 
         def clear_count(transaction: RecordTransaction) -> None:
             region = read_region(transaction)
-            if 0 < region.expected_server_count <= len(roster):
+            if 0 < region.expected_server_count <= len(roster.keys() - {REGIONS_ENTRY_NAME}):
                 transaction.put(REGION, replace(region, expected_server_count=0))
 
         await gather_all(
