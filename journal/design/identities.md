@@ -84,11 +84,24 @@ remedy is a second disk that stores each position before the acknowledgement, wh
 **A target that no reachable disk knows (ledger-1).** In run A, server T is added and receives a tenant from S. Then T is down, and the catalog and every server that
 learned of T restart with disks from before its addition. In run B, T never existed, and the region loses power. B must serve, and has no server to wait for.
 
-**A deletion whose evidence is gone (tools-6, journal 39).** Servers keep the last 8,192 floors, and a rebuild empties a ledger. Suppose that the catalog is lost without a backup
-from after the deletion, every server that stored it has pruned or erased it, and another returns with a disk from before. That state equals one in which the tenant stayed there.
-This one is a limit of the design and not an impossibility: permanent tombstones on every server would remove it, at a size that grows without bound.
+**A deletion whose evidence is gone (tools-6, journal 39).** In run A, a tenant is deleted. Then the catalog, its later backups and each disk that stored the deletion are lost or old, and a server
+starts with a disk from before. In run B, the tenant stayed on that server, and the same disks were lost. B must serve the tenant.
 
-A second reader, a model, checked these three arguments. Each of the first two, L7 and L15, is now [an assumption](../../docs/guarantees.md#faults-that-leave-no-evidence). The reader rejected the third, because it is no proof, so W14 stays a known issue.
+A second reader, a model, checked the first two arguments, and L7 and L15 became [assumptions](../../docs/guarantees.md#faults-that-leave-no-evidence). It rejected an earlier form of the third (W14), in which
+servers also pruned their deletions with their floors, and a rebuild erased them. That was a limit of the design, and a campaign over the whole fleet reaches it for every deletion.
+
+## Keeping deletions through a campaign
+
+| Option | Result |
+|---|---|
+| Store each server's last known position in the roster, and distrust every copy on an older disk | Bounded, but the restore of one server would need a `revive-copy` for each of its tenants. |
+| Restore a converted server's deletions from the catalog's tombstones | It needs an index by witness, which a recovery would have to rebuild too, or a scan of 1.5 million placements for each conversion. |
+| Give a server's whole list to one other server | One command, but the lists coalesce, so a small region ends with one replica. Giving it to three multiplies the replicas with each campaign. |
+| **Never prune a deletion, and send each to its three witnesses before a conversion or removal** | Chosen. Consistent hashing returns a deletion to the servers that have it, so its replicas stay near three. |
+
+The ledgers now grow with the deletions, as the catalog's tombstones always did: about 3 records for each deleted tenant, spread over the region. The limit of 64 deletions for each name is gone too.
+A conversion waits while other servers exist and none is available. That also ends M12, in which a rebuild erased the only record of a deletion. A server that is removed while it is down, or declared lost,
+passes on nothing, and neither does one whose peers are all converting.
 
 ## Simulation
 

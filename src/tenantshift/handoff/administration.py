@@ -12,6 +12,7 @@ from tenantshift.protocol.commands import (
     GetCatalogVersion,
     GetInventory,
     GetUsageReport,
+    ListDeletions,
     ListTenantUsage,
     ListUnmanagedData,
     MergeRoster,
@@ -26,7 +27,14 @@ from tenantshift.protocol.commands import (
 )
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.roster import list_roster_changes
-from tenantshift.protocol.types import CatalogVersion, CopyId, CopyRole, TenantUsage, UsageReport
+from tenantshift.protocol.types import (
+    CatalogVersion,
+    CopyId,
+    CopyRole,
+    DeletionEvidence,
+    TenantUsage,
+    UsageReport,
+)
 
 RunHook = Callable[[str, str, int], Awaitable[None]]
 """Takes the hook's name, the server and its incarnation. Raises `RefusedError` on failure."""
@@ -68,19 +76,27 @@ class Administration:
 
     async def witness_change(self, command: WitnessChange) -> None:
         catalog = command.catalog
-        record: records.Record
-        if command.deletion:
-            tenant, deletion = command.deletion
+        for tenant, deletion in command.deletions:
             record = records.TenantDeleted(
                 CopyId(tenant, deletion.epoch),
                 remote_server=(deletion.server, deletion.incarnation),
                 tenant_id=deletion.tenant_id,
                 catalog=catalog,
             )
-        else:  # Repeating the fence changes only the stored revision.
+            await self._primary.commit(record)
+        if not command.deletions:  # Repeating the fence changes only the stored revision.
             boot_id = catalog.boot_id
-            record = records.CatalogBootFenced(catalog.identity, boot_id, boot_id, catalog=catalog)
-        await self._primary.commit(record)
+            await self._primary.commit(
+                records.CatalogBootFenced(catalog.identity, boot_id, boot_id, catalog=catalog)
+            )
+
+    async def list_deletions(
+        self, request: ListDeletions
+    ) -> dict[str, tuple[DeletionEvidence, ...]]:
+        if self._primary.state.conversion_started:
+            return {}
+        await self._driver.confirm_primary()
+        return dict(self._primary.state.deletions)
 
     async def merge_roster(self, request: MergeRoster) -> None:
         state = self._primary.state

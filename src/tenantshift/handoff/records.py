@@ -38,7 +38,6 @@ ACTIVATED_ROLES = (CopyRole.ACTIVE, CopyRole.RETIRED)
 COMPLETE_INACTIVE_ROLES = (CopyRole.RETIRED, CopyRole.PREPARED)
 FENCEABLE_ROLES = (CopyRole.ACTIVE, CopyRole.CREATING)
 REVIVABLE_ROLES = (CopyRole.RETIRED, CopyRole.FENCED, CopyRole.PREPARED)
-MAX_DELETIONS_PER_NAME = 64
 
 
 class AlreadyAppliedError(RefusedError):
@@ -511,8 +510,7 @@ class TenantDeleted(DeletionStarted, frozen=True):
         if deletion := self._build_deletion(state):
             tenant = self.copy.tenant
             state.deleted_epochs[tenant] = max(deletion.epoch, state.deleted_epochs.get(tenant, 0))
-            deletions = (*state.deletions.get(tenant, ()), deletion)
-            state.deletions[tenant] = deletions[-MAX_DELETIONS_PER_NAME:]
+            state.deletions[tenant] = (*state.deletions.get(tenant, ()), deletion)
         super().apply(state)
 
     def _build_deletion(self, state: LedgerState) -> DeletionEvidence | None:
@@ -578,7 +576,6 @@ class FloorsPruned(BaseRecord, frozen=True):
                 del state.epoch_floors[tenant]
                 state.handoffs.pop(tenant, None)
                 state.deleted_epochs.pop(tenant, None)
-                state.deletions.pop(tenant, None)
                 state.pruned_epoch = max(state.pruned_epoch, floor)
 
 

@@ -74,6 +74,7 @@ _ROUTES: dict[type, Callable[[_Handlers], Callable[[Any], Awaitable[Any]]]] = {
     commands.SetLimits: lambda handlers: handlers.administration.set_limits,
     commands.PruneFloors: lambda handlers: handlers.administration.prune_floors,
     commands.WitnessChange: lambda handlers: handlers.administration.witness_change,
+    commands.ListDeletions: lambda handlers: handlers.administration.list_deletions,
     commands.MergeRoster: lambda handlers: handlers.administration.merge_roster,
     commands.SetSealed: lambda handlers: handlers.administration.set_sealed,
     commands.SetSuspended: lambda handlers: handlers.administration.set_suspended,

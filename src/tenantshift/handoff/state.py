@@ -61,7 +61,7 @@ class LedgerState(Struct):
     deletions: dict[str, tuple[DeletionEvidence, ...]] = field(
         default_factory=dict, name="remote_deletions"
     )
-    """By tenant name: those on this server and those that it witnessed. Pruned as floors."""
+    """By tenant name: those on this server and those that it witnessed. Never pruned."""
     pruned_revision: int = 0  # replaces the pruned floors: no earlier command starts anything
     pruned_epoch: int = 0  # the highest pruned floor
     sealed: bool = False

@@ -216,9 +216,13 @@ class KeepCopy(Command[None], frozen=True):
 
 
 class WitnessChange(Command[None], frozen=True):
-    """Store `catalog`, and another server's `deletion` of the named tenant."""
+    """Store `catalog`, and other servers' `deletions` of the named tenants."""
 
-    deletion: tuple[str, DeletionEvidence] | None = None
+    deletions: list[tuple[str, DeletionEvidence]]
+
+
+class ListDeletions(ServerRequest[dict[str, tuple[DeletionEvidence, ...]]], frozen=True):
+    """Return the deletions that a conversion would erase, or none once it has started."""
 
 
 class MergeRoster(ServerRequest[None], frozen=True):

@@ -114,7 +114,7 @@ async def test_removal_before_the_resume_keeps_the_catalog_complete(region):
 @simulate
 async def test_server_that_was_removed_before_the_catalog_loss(region, down_servers):
     """The roster of a server that is down during the removal still has the removed one."""
-    await region.call("tenants.delete_tenant", "t2")
+    await region.move_tenant("t2", "db-2", "db-1")
     page = await region.call_with_core(backup.read_backup_page, None)
     await asyncio.sleep(5)
     for name in down_servers:

@@ -9,9 +9,10 @@ from msgspec.structs import replace
 from tenantshift.orchestrator.recovery import backup
 from tenantshift.orchestrator.recovery.reconstruction import Reconstruction
 from tenantshift.orchestrator.recovery.unexpected_copies import revive_unexpected_copy
+from tenantshift.orchestrator.workflows import floor_pruning
 from tenantshift.orchestrator.workflows.tenant import DeletionWitnessWorkflow
 from tenantshift.protocol import admin
-from tenantshift.protocol.errors import OutcomeUnknownError
+from tenantshift.protocol.errors import OutcomeUnknownError, UnavailableError
 from tenantshift.protocol.types import CopyId
 from tests.unit.orchestrator.region import simulate
 from tests.unit.orchestrator.test_absent_servers import restore_backup
@@ -225,16 +226,7 @@ async def test_unwitnessed_deletion_is_stored_once_another_server_answers(region
     assert "t3" not in await region.list_routes()
 
 
-@pytest.mark.parametrize(
-    "evidence",
-    [
-        "witness",
-        "backup",
-        pytest.param(
-            "none", marks=pytest.mark.xfail(reason="tools-6", strict=True, raises=AssertionError)
-        ),
-    ],
-)
+@pytest.mark.parametrize("evidence", ["witness", "backup"])
 @simulate
 async def test_deleted_tenant_does_not_return_with_a_disk_from_before_its_move(
     region, evidence, monkeypatch
@@ -245,7 +237,7 @@ async def test_deleted_tenant_does_not_return_with_a_disk_from_before_its_move(
     await region.move_tenant()
     await region.call("tenants.delete_tenant", "t0")
     page = await region.call_with_core(backup.read_backup_page, None)
-    if evidence != "witness":  # As if the servers had pruned the deletion.
+    if evidence != "witness":  # As if the witnesses had lost their disks.
         add_inventory = Reconstruction.add_inventory
         monkeypatch.setattr(
             Reconstruction,
@@ -263,31 +255,60 @@ async def test_deleted_tenant_does_not_return_with_a_disk_from_before_its_move(
     await wait_for_problems(region, ("kept_copy", "t0"))
 
 
-@pytest.mark.parametrize(
-    "is_witnessed_later",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(reason="journal 39", strict=True, raises=AssertionError)
-        ),
-    ],
-)
+@simulate
+async def test_removal_waits_until_another_server_has_the_deletions(region):
+    region.kill("db-0", "db-1")
+    await region.delete_without_witness("t2")
+    await asyncio.sleep(10)
+    with pytest.raises(UnavailableError, match="deletions that db-2 knows"):
+        await region.call("servers.remove_server", "db-2")
+    region.start("db-0")
+    await region.wait_for("servers.remove_server", "db-2")
+
+
+async def rebuild_server(region, name):
+    await region.call("operations.submit_operation", name, admin.RebuildSpec(servers=[name]))
+    await region.wait_for_server(name, healthy=True, incarnation=2, state="active")
+
+
+@pytest.mark.parametrize("erasure", ["rebuild", "pruning"])
+@simulate
+async def test_deleted_tenant_does_not_return_after_its_witnesses_were_erased(
+    region, erasure, monkeypatch
+):
+    await asyncio.sleep(3)
+    snapshot = region.get_nodes("db-0")[0].snapshot_disk()
+    await region.move_tenant()
+    region.kill("db-0")
+    await region.wait_for("tenants.delete_tenant", "t0")
+    monkeypatch.setattr(floor_pruning, "RETAINED_FLOOR_COUNT", 0 if erasure == "pruning" else 8192)
+    for name in ("db-1", "db-2") if erasure == "rebuild" else ():
+        await rebuild_server(region, name)
+    await asyncio.sleep(2 * floor_pruning.PRUNING_INTERVAL_SECONDS + 10)
+    region.restart_catalog(None)
+    replace_disk(region, "db-0", snapshot)
+    await asyncio.sleep(60)
+    assert "t0" not in await region.list_routes()
+    await wait_for_problems(region, ("kept_copy", "t0"))
+
+
 @simulate
 async def test_retired_copy_does_not_block_a_drain_after_a_deletion_without_a_witness(
-    region, is_witnessed_later, monkeypatch
+    region, monkeypatch
 ):
-    if not is_witnessed_later:
-        monkeypatch.setattr(DeletionWitnessWorkflow, "run_step", lambda *_: asyncio.sleep(1))
+    """The conversion of the only server that knows the deletion waits for another server."""
+    monkeypatch.setattr(DeletionWitnessWorkflow, "run_step", lambda *_: asyncio.sleep(1))
     await region.call("tenants.delete_tenant", "t1")  # The rebuild will have no target for it.
     await region.kill_during_move("server.after_import_activated", "db-0", "db-2")
     await region.wait_for_tenant("t0", server="db-1")
     await region.delete_without_witness("t0")
     await region.call("operations.submit_operation", "rebuild", admin.RebuildSpec(servers=["db-1"]))
+    await asyncio.sleep(60)
+    await region.wait_for_server("db-1", incarnation=1, state="rebuilding")
+    region.start("db-2")
     await region.wait_for_server("db-1", healthy=True, incarnation=2, state="active")
-    if is_witnessed_later:
-        await region.wait_for("tenants.delete_tenant", "t0")  # The new incarnation is the witness.
     region.restart_catalog(None)
-    region.start("db-0", "db-2")
+    region.start("db-0")
     await region.wait_for_recovery()
     await region.call("operations.submit_operation", "drain", admin.DrainSpec(servers=["db-0"]))
     await asyncio.sleep(60)

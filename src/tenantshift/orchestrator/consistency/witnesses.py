@@ -1,25 +1,37 @@
 """Lets servers detect a catalog that has lost a change which concerns none of them."""
 
 import asyncio
+import bisect
 import contextlib
-import zlib
+import hashlib
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable
 from functools import partial
+
+from msgspec.structs import replace
 
 from tenantshift.catalog.keys import UNWITNESSED_DELETIONS
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.server_lifecycle import advance_server_versions
 from tenantshift.catalog.servers import get_server_keys, read_server, write_capacity
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.concurrency.tasks import gather_all, get_first_result
+from tenantshift.concurrency.batching import split_batches
+from tenantshift.concurrency.tasks import gather_all, get_first_result, map_concurrently
+from tenantshift.orchestrator.core.command_sender import get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
-from tenantshift.protocol.commands import WitnessChange
-from tenantshift.protocol.errors import OutcomeUnknownError, TenantshiftError
+from tenantshift.protocol.commands import ListDeletions, WitnessChange
+from tenantshift.protocol.errors import OutcomeUnknownError, TenantshiftError, UnavailableError
 from tenantshift.protocol.types import CopyId, DeletionEvidence, ServerState
 
 SYNCHRONOUS_WITNESS_COUNT = 3
 WITNESS_TIMEOUT_SECONDS = 2.0
 RETRY_INTERVAL_SECONDS = 0.2
+DELETIONS_PER_COMMAND = 100
+MAX_CONCURRENT_TRANSFERS = 16
 _ERASABLE_STATES = (ServerState.DRAINED, ServerState.REBUILDING)
+
+_Deletion = tuple[str, DeletionEvidence]  # with its tenant's name
 
 
 async def advance_witness_versions(core: OrchestratorCore) -> None:
@@ -60,44 +72,90 @@ def _build_unwitnessed_error(subject: str) -> OutcomeUnknownError:
     )
 
 
-async def _store_evidence(
-    core: OrchestratorCore, deletion: tuple[str, DeletionEvidence] | None
-) -> bool:
+async def transfer_deletion_evidence(core: OrchestratorCore, server: ServerRecord) -> None:
+    """Store the deletions that `server` knows on other servers, before its ledger is erased."""
+    others = [
+        other
+        for other in core.fleet.servers.values()
+        if _is_witness(other)
+        and other.name != server.name
+        and other.state is not ServerState.REBUILDING
+    ]
+    deletions = await core.commands.send(ListDeletions(**get_recipient(server))) if others else {}
+    ring = _WitnessRing(filter(core.fleet.is_available, others))
+    incarnations = {other.name: other.incarnation for other in others}
+    assigned = defaultdict[str, list[_Deletion]](list)
+    for tenant, evidence in deletions.items():
+        if not (witnesses := ring.select_witnesses(tenant)):
+            raise UnavailableError(
+                f"no other server is available to store the deletions that {server.name} knows"
+            )
+        for deletion, witness in itertools.product(evidence, witnesses):
+            if not deletion.server:
+                deletion = replace(deletion, server=server.name, incarnation=server.incarnation)
+            if (witness, incarnations[witness]) != (deletion.server, deletion.incarnation):
+                assigned[witness].append((tenant, deletion))
+
+    async def send_batches(witness: str) -> None:
+        for batch in split_batches(assigned[witness], DELETIONS_PER_COMMAND):
+            await _send_evidence(core, witness, list(batch))
+
+    await map_concurrently(send_batches, list(assigned), MAX_CONCURRENT_TRANSFERS)
+
+
+async def _store_evidence(core: OrchestratorCore, deletion: _Deletion | None) -> bool:
     """Return True also if the region has no server that could be a witness."""
+    own_ledger = deletion and (deletion[1].server, deletion[1].incarnation)
+    tenant, deletions = (deletion[0], [deletion]) if deletion else ("", [])
 
     def is_witness(server: ServerRecord) -> bool:
-        ledger = (server.name, server.incarnation)
-        is_own = deletion and ledger == (deletion[1].server, deletion[1].incarnation)
-        return server.confirmed_boot_id is not None and not (server.is_lost or is_own)
-
-    def get_rank(server: ServerRecord) -> int:
-        """A deletion leaves an epoch floor on its witnesses, so the hash spreads them."""
-        return zlib.crc32(f"{server.name}/{deletion[0]}".encode()) if deletion else 0
-
-    async def send_evidence(server: ServerRecord) -> None:
-        incarnation = await core.catalog.transact(
-            get_server_keys(server.name), partial(_advance_capacity_version, name=server.name)
-        )
-        header = core.commands.get_header(server.name, incarnation)
-        await core.commands.send(WitnessChange(deletion, **header))
+        return _is_witness(server) and (server.name, server.incarnation) != own_ledger
 
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(WITNESS_TIMEOUT_SECONDS):
             while witnesses := list(filter(is_witness, core.fleet.servers.values())):
-                available = sorted(filter(core.fleet.is_available, witnesses), key=get_rank)
-                if chosen := _select_witnesses(available):
+                ring = _WitnessRing(filter(core.fleet.is_available, witnesses))
+                if names := ring.select_witnesses(tenant):
                     with contextlib.suppress(TenantshiftError):
-                        await get_first_result(map(send_evidence, chosen))
+                        await get_first_result(_send_evidence(core, n, deletions) for n in names)
                         return True
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
             return True
     return False
 
 
-def _select_witnesses(ranked: list[ServerRecord]) -> list[ServerRecord]:
-    """A server that may be erased soon is a witness only if no other is available."""
-    lasting = [server for server in ranked if server.state not in _ERASABLE_STATES]
-    return (lasting or ranked)[:SYNCHRONOUS_WITNESS_COUNT]
+def _is_witness(server: ServerRecord) -> bool:
+    return server.confirmed_boot_id is not None and not server.is_lost
+
+
+async def _send_evidence(core: OrchestratorCore, name: str, deletions: list[_Deletion]) -> None:
+    incarnation = await core.catalog.transact(
+        get_server_keys(name), partial(_advance_capacity_version, name=name)
+    )
+    header = core.commands.get_header(name, incarnation)
+    await core.commands.send(WitnessChange(deletions, **header))
+
+
+class _WitnessRing:
+    """Consistent hashing, so that a transferred deletion returns to the servers that have it.
+
+    A server that may be erased soon is a witness only if no other is available.
+    """
+
+    def __init__(self, available: Iterable[ServerRecord]) -> None:
+        servers = list(available)
+        lasting = [server for server in servers if server.state not in _ERASABLE_STATES]
+        self._names = sorted((server.name for server in lasting or servers), key=_hash_name)
+
+    def select_witnesses(self, tenant: str) -> list[str]:
+        names = self._names
+        start = bisect.bisect(names, _hash_name(tenant), key=_hash_name)
+        offsets = range(min(SYNCHRONOUS_WITNESS_COUNT, len(names)))
+        return [names[(start + offset) % len(names)] for offset in offsets]
+
+
+def _hash_name(name: str) -> bytes:
+    return hashlib.sha256(name.encode()).digest()
 
 
 def _advance_capacity_version(transaction: RecordTransaction, name: str) -> int:

@@ -10,6 +10,7 @@ from tenantshift.catalog.records import CapacityRecord, ServerRecord
 from tenantshift.catalog.server_lifecycle import merge_labels
 from tenantshift.catalog.servers import set_server_state, start_next_incarnation, write_server
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.consistency.witnesses import transfer_deletion_evidence
 from tenantshift.orchestrator.core.command_sender import LONG_POLL_SECONDS
 from tenantshift.orchestrator.core.operation_records import (
     OPERATIONS,
@@ -73,6 +74,7 @@ class ConversionWorkflow(SchedulingWorkflow[ServerRecord]):
         try:
             # A drained server that was reimaged has lost its seal.
             await commands.send(SetSealed(**header, sealed=True))
+            await transfer_deletion_evidence(self._context.core, server)
             return await commands.send(
                 RunConversion(
                     **header,

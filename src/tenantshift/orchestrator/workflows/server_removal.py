@@ -19,6 +19,7 @@ from tenantshift.catalog.servers import get_server_keys, read_server
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.orchestrator.consistency.roster import publish_roster_entries
+from tenantshift.orchestrator.consistency.witnesses import transfer_deletion_evidence
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.operation_records import OPERATIONS, record_lost_tenants
 from tenantshift.orchestrator.workflows.retired_copy import confirm_successor
@@ -29,6 +30,8 @@ logger = structlog.get_logger()
 
 
 async def remove_server(core: OrchestratorCore, name: str, incarnation: int) -> None:
+    if (server := core.fleet.servers.get(name)) and core.fleet.is_available(server):
+        await transfer_deletion_evidence(core, server)
     moves = (await core.catalog.read_table(OPEN_MOVES)).values()
     resolved = {move.id for move in moves if await _is_resolved(core, name, move)}
     remove = partial(
