@@ -54,7 +54,7 @@ the same catalogs as one with a missed rotation. The first must move and the sec
 |---|---|
 | No database of the target uses the role | It gets the source's hash, as before. That is each rebuilt or new server. |
 | The stored password matches both hashes | The move keeps both. |
-| The login has server-wide rights on both servers, and they cover its access on the target | Its name and access are compared, but not its password. |
+| The login can replicate or read all data on both servers | Its name and access are compared, but not its password. |
 | None | Refused, until one `role password` or `role sync` for the role |
 
 A backup, monitoring or provisioning role usually has its own hash on each server. For `REPLICATION` and `pg_read_all_data` the third row
@@ -72,9 +72,12 @@ carried roles already refused the direct grants and the group that I tried. `has
 | `CREATEROLE` | The roles that it administers, also through a group, and `PUBLIC` if they include the owner | A provisioning role administers each owner that it has created. |
 | `pg_read_all_stats` | `PUBLIC` and the predefined monitoring roles | Otherwise one grant to `PUBLIC` blocks a move for each monitoring role, even after `--restrict`, which keeps its `CONNECT`. |
 
-An old password of such a login can still use what these rows cover. That is a remainder and not an assumption, and
-`test_password_exemption.py` has its expected failure. The second reader, a model, accepted the assumption for superusers, `REPLICATION`,
-`pg_read_all_data`, and `CREATEROLE` before version 16.
+An old password of such a login could still use what these rows cover (W8). The second reader, a model, accepted an assumption only for superusers, `REPLICATION`,
+`pg_read_all_data`, and `CREATEROLE` before version 16. Both rows are therefore deleted, with the code that computed them. The cost is one `role password` or `role sync`
+for a provisioning role whose salts differ, and for a monitoring role if a tenant grants data to `PUBLIC`.
+
+That exposed a gap: a stored password was evidence only for the roles that a move carries, although the refusal recommended it for any. A reader now has its hash's salt, which
+PostgreSQL sends to any client, so the target can compute the source's hash from the stored password and compare its digest.
 
 ## The target's own tenants
 
@@ -82,18 +85,18 @@ An old password of such a login can still use what these rows cover. That is a r
 inside each database. The target therefore opens a session in each tenant to which a new login could connect. A move that adds
 no login, as in a fleet with one shared role, and a server of restricted tenants need none.
 
-No shared catalog or statistic changes with such a grant, so no cache of these results can be exact. Up to 32 tenants are read for each
-move. Beyond that a result is kept for 0.25 s per further tenant, which bounds the cost at four sessions a second. A refusal always uses
-a new result. An arriving login can thus gain access through a grant to `PUBLIC` that is younger than that age. The catalogs are then
-exactly those that the same grant produces just after the move, or before any `CREATE ROLE` with no move involved.
+No shared catalog changes with such a grant. A session costs up to 24 ms, or 96 s for 4,000 tenants.
 
-A second reader, a model, checked that step, and noted that the age is a choice of cost and no impossibility. It accepted the case as
-an assumption only with the real bound, which is 17 minutes for 4,000 tenants. Because a fix exists in principle, the case is now
-[known issue W19](../../docs/known-issues.md#wrong-answers-and-access) instead.
+| Option | Result |
+|---|---|
+| Keep a result for 0.25 s per tenant beyond 32 | It bounded the cost at four sessions a second, but a grant could be missed for 17 minutes (W19). |
+| Invalidate by the tuple counters of `pg_stat_database` | I first rejected this, because a backend reports them up to 10 s late. |
+| An event trigger in each tenant, or decoding the WAL | Exact, but it changes the tenant's schema, or costs as much as the server's writes. |
+| **Invalidate by those counters and the list of sessions** | Chosen. A backend reports before it leaves `pg_stat_activity`, so a late report belongs to a session that is still listed, with a new `state_change`. |
 
-`test_resident_check.py` has the case as an expected failure. Without the cache, each move that adds a login
-opens a session in each such tenant: 4,000 sessions of up to 24 ms, while other changes of roles wait. The tuple counters of `pg_stat_database` cannot invalidate
-it, because they are flushed late and change with ordinary writes. An exact invalidation needs an event trigger in each tenant, or decoding of the WAL.
+The check is now exact. It reads again each tenant that has had a statement since the last check, and concurrent moves share the results. That is slower on a dense, busy target whose tenants
+`PUBLIC` can connect to, which was not measured. A campaign is not affected, because its roles arrive while the target is empty. A staged copy is no resident and no concurrent import: when it
+resumes, it compares its own boundary with the roles that have arrived since.
 
 ## What was removed
 

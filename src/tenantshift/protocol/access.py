@@ -11,7 +11,8 @@ from collections.abc import Container, Iterable, Mapping
 from typing import NamedTuple
 
 from msgspec import Struct
-from msgspec.structs import replace
+
+from tenantshift.protocol.password_hashes import compute_verifier, get_hash_parameters
 
 PUBLIC = "public"
 """PostgreSQL reserves this role name."""
@@ -28,10 +29,6 @@ _CAUSES = {
     _ROW_SECURITY_BYPASS: _ROW_SECURITY_BYPASS,
     LARGE_OBJECT_ROLE: "lo_compat_privileges",
 }
-_SERVER_WIDE_ATTRIBUTES = frozenset(("CREATEROLE", "REPLICATION"))
-_MONITORING_GRANTEES = frozenset(
-    (PUBLIC, "pg_monitor", "pg_read_all_settings", "pg_read_all_stats", "pg_stat_scan_tables")
-)
 
 
 class RoleNode(Struct, frozen=True, array_like=True):
@@ -64,25 +61,10 @@ class LoginRights(NamedTuple):
     usable: set[str]  # also those that need SET ROLE
     attributes: set[str]  # its own, and BYPASSRLS if one of `usable` has it
     is_unrestricted: bool
-    administered: set[str]  # those of `usable` that it reaches through an ADMIN OPTION
 
     @property
-    def is_server_wide(self) -> bool:
-        """Whether the login administers or observes its server."""
-        return bool(self.attributes & _SERVER_WIDE_ATTRIBUTES or self.usable & OBSERVER_ROLES)
-
-    def has_only_server_wide_access(self, boundary: Boundary) -> bool:
-        """Whether backup, monitoring or provisioning rights cover each of its data roles."""
-        if "REPLICATION" in self.attributes or "pg_read_all_data" in self.usable:
-            return True
-        covered = set(DATA_ROLES)
-        if "pg_read_all_stats" in self.usable:
-            covered |= _MONITORING_GRANTEES
-        if "CREATEROLE" in self.attributes:
-            covered |= self.administered
-            if self.administered & boundary.grantors:
-                covered.add(PUBLIC)
-        return self.usable & boundary.data_roles <= covered
+    def can_read_all_data(self) -> bool:
+        return "REPLICATION" in self.attributes or "pg_read_all_data" in self.usable
 
     def can_connect(self, boundary: Boundary) -> bool:
         return bool(self.inherited & boundary.connectors or self.usable & boundary.grantors)
@@ -100,9 +82,13 @@ class Reader(Struct, frozen=True, array_like=True):
 
     access: list[str]  # as from `collect_access`
     password_digest: bytes
+    hash_parameters: str  # as from `get_hash_parameters`
     expiry_time: float
-    is_server_wide: bool
     is_unrestricted: bool  # It can give itself any access.
+
+    def has_password(self, name: str, password: str) -> bool:
+        verifier = compute_verifier(self.hash_parameters, name, password)
+        return _hash_verifier(verifier) == self.password_digest
 
 
 class RoleConflict(NamedTuple):
@@ -168,15 +154,7 @@ class RoleGraph:
             usable,
             {*self.nodes[login].attributes, *bypass},
             any(node.is_unrestricted for node in nodes),
-            self._collect_groups(self._collect_groups(administered, "SET"), "INHERIT"),
         )
-
-    def _compute_member_rights(self, login: str) -> LoginRights:
-        """Like `compute_rights`, without the groups that `login` itself administers."""
-        node = self.nodes[login]
-        kept = {group: item for group, item in node.memberships.items() if "ADMIN" not in item}
-        nodes = {**self.nodes, login: replace(node, memberships=kept)}
-        return RoleGraph(nodes).compute_rights(login)
 
     def collect_readers(self, boundary: Boundary) -> dict[str, Reader]:
         readers = {}
@@ -186,8 +164,8 @@ class RoleGraph:
                 readers[name] = Reader(
                     sorted(access),
                     _hash_verifier(node.verifier),
+                    get_hash_parameters(node.verifier or ""),
                     node.expiry_time,
-                    rights.is_server_wide or rights.is_unrestricted,
                     rights.is_unrestricted,
                 )
         return readers
@@ -209,14 +187,8 @@ class RoleGraph:
             if reader is None or (gained and not reader.is_unrestricted):
                 is_restrictable = not (reader or rights.usable & boundary.grantors)
                 return describe_gain(name, min(gained), "the tenant", is_restrictable)
-            if gained:  # Version 15 does not store the membership of a role's creator.
-                gained &= self._compute_member_rights(name).collect_access(boundary)
-            if (
-                reader.is_server_wide
-                and not gained
-                and rights.has_only_server_wide_access(boundary)
-            ):
-                continue
+            if rights.can_read_all_data and not gained:
+                continue  # Its password on this server already reads each database here.
             if conflict := _compare_passwords(name, self.nodes[name], reader, equal_passwords):
                 return conflict
         return None

@@ -55,19 +55,28 @@ def compute_md5_verifier(role: str, password: str) -> str:
     return "md5" + hashlib.md5((password + role).encode()).hexdigest()
 
 
+def get_hash_parameters(verifier: str) -> str:
+    """Return `ITERATIONS:SALT`, which a server sends to any client, or "" for an MD5 hash."""
+    match = SCRAM_VERIFIER.fullmatch(verifier)
+    return f"{match[1]}:{match[2]}" if match and int(match[1]) <= MAX_ITERATION_COUNT else ""
+
+
 @functools.lru_cache(maxsize=1 << 14)
+def compute_verifier(hash_parameters: str, role: str, password: str) -> str:
+    if not hash_parameters:
+        return compute_md5_verifier(role, password)
+    iteration_count, salt = hash_parameters.split(":")
+    keys = _compute_keys(password, base64.b64decode(salt), int(iteration_count))
+    stored_key, server_key = (base64.b64encode(key).decode() for key in keys)
+    return f"SCRAM-SHA-256${hash_parameters}${stored_key}:{server_key}"
+
+
 def is_hash_of_password(verifier: str, role: str, password: str) -> bool:
-    if not (match := SCRAM_VERIFIER.fullmatch(verifier)):
-        return verifier == compute_md5_verifier(role, password)
-    if (iteration_count := int(match[1])) > MAX_ITERATION_COUNT:
-        return False
-    salt, stored_key = map(base64.b64decode, match.group(2, 3))
-    return _compute_keys(password, salt, iteration_count)[0] == stored_key
+    return verifier == compute_verifier(get_hash_parameters(verifier), role, password)
 
 
 def derive_verifier(role: str, password: str, salt_key: str) -> str:
     """Return the same hash on each server."""
     salt = hmac.digest(salt_key.encode(), f"{role}\0{password}".encode(), "sha256")[:16]
-    fields = salt, *_compute_keys(password, salt, DEFAULT_ITERATION_COUNT)
-    encoded = [base64.b64encode(field).decode() for field in fields]
-    return "SCRAM-SHA-256${}:{}${}:{}".format(DEFAULT_ITERATION_COUNT, *encoded)
+    parameters = f"{DEFAULT_ITERATION_COUNT}:{base64.b64encode(salt).decode()}"
+    return compute_verifier(parameters, role, password)

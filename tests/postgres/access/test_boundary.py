@@ -148,6 +148,8 @@ def test_restriction_keeps_the_clients_and_the_monitoring_roles(cluster, tenant)
     assert not can_read(cluster, SOURCE, tenant.name, other.name)
     tenant.execute(SOURCE, f"CREATE ROLE {{0}}_new {LOGIN}")
     cluster.run_json("tenant", "roles", tenant.name, "--restrict", f"--add={tenant.name}_new")
+    tenant.assert_refusal_is_announced("role password {0}_monitor")
+    store_password_on_agents(cluster, f"{tenant.name}_monitor", "first")
 
     tenant.move()
 
@@ -268,7 +270,12 @@ def test_revoked_login_gains_no_access_even_through_a_third_server(
 
 
 @pytest.mark.parametrize(
-    ("right", "grantee"), [("CREATEROLE", "PUBLIC"), ("IN ROLE pg_monitor", "{0}_readers")]
+    ("right", "grantee"),
+    [
+        ("CREATEROLE", "PUBLIC"),
+        ("IN ROLE pg_monitor", "{0}_readers"),
+        ("IN ROLE pg_monitor", "PUBLIC"),
+    ],
 )
 def test_server_wide_right_does_not_hide_an_old_password(cluster, tenant, right, grantee):
     role = f"{tenant.name}_staff"

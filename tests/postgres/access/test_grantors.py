@@ -92,6 +92,7 @@ def test_revoked_administrator_with_createrole_regains_no_access(tenant):
     for server in (SOURCE, TARGET):
         tenant.execute(server, f"CREATE ROLE {{0}}_manager CREATEROLE {LOGIN}")
     tenant.execute(SOURCE, "GRANT {0}_readers TO {0}_manager WITH ADMIN OPTION")
+    tenant.cluster.run_json("role", "sync", f"{tenant.name}_manager", f"--from={SOURCE}")
     tenant.move()
     tenant.execute(TARGET, "REVOKE {0}_readers FROM {0}_manager")
     tenant.move(SOURCE)

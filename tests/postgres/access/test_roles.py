@@ -250,6 +250,7 @@ def test_provisioning_role_does_not_connect_tenants(cluster, tenant, self_grant)
     provisioner = f"{tenant.name}_provisioner"
     for server in (SOURCE, TARGET):
         tenant.execute(server, "CREATE ROLE {0}_provisioner LOGIN CREATEROLE PASSWORD 'x'")
+    cluster.run_json("role", "sync", provisioner, f"--from={SOURCE}")
     creator = f"{provisioner}; SET createrole_self_grant = '{self_grant}'"
     moved, unmoved = (AdoptedTenant(cluster, creator=creator) for _ in range(2))
     if self_grant:  # It also runs the tenant's migrations.

@@ -379,6 +379,9 @@ def test_routes_follow_a_promotion_while_the_catalog_waits_for_another_server(
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     url = cluster.get_tenants()[tenant]["connection_url"]
     connect_to_tenant(cluster, tenant).close()
+    with connect_to_server(cluster, "db-0") as connection:
+        query = "SELECT count(*) FROM tenantshift.running_instances"
+        wait_until(lambda: fetch_value(connection, query) == 3, "all starts of db-0 are recorded")
     list_instances(cluster, "db-1")[0].kill()
     restarted = [*cluster.get_processes("catalog"), *cluster.get_processes("gateway")]
     cluster.run_json("down", *(process.name for process in restarted))

@@ -8,6 +8,7 @@ import threading
 
 import psycopg
 
+from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.router import connect_router
 from tenantshift.router.postgres import PostgresClient
 from tenantshift.runtime.libpq import abort_connection
@@ -213,3 +214,11 @@ async def open_library_client(cluster, **parameters):
         client = PostgresClient(router, password=get_password(cluster), **parameters)
         with contextlib.closing(client):
             yield client
+
+
+def open_source_server(cluster):
+    """Return the agents' SQL interface to db-0."""
+    with connect_to_server(cluster, "db-0") as connection:
+        parameters = connection.info.get_parameters() | {"password": connection.info.password}
+        generation = fetch_value(connection, "SELECT generation FROM tenantshift.server")
+        return PostgresServer(parameters, connection.info.server_version // 10_000, generation)

@@ -10,7 +10,6 @@ import psycopg
 import pytest
 
 from tenantshift.postgres.fencing.write_fence import Fence
-from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError, SqlError
 from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY, LocateDatabase
 from tenantshift.protocol.types import CopyId
@@ -25,6 +24,7 @@ from tests.postgres.support.connections import (
     fetch_value,
     get_standby_agent,
     open_library_client,
+    open_source_server,
 )
 from tests.postgres.support.writers import check_writers
 
@@ -47,13 +47,6 @@ def tenant(cluster):
 
 def connect_to_source(cluster, tenant, user="tenant_owner"):
     return connect_to_server(cluster, "db-0", tenant, user)
-
-
-def open_source_server(cluster):
-    with connect_to_server(cluster, "db-0") as connection:
-        parameters = connection.info.get_parameters() | {"password": connection.info.password}
-        generation = fetch_value(connection, "SELECT generation FROM tenantshift.server")
-    return PostgresServer(parameters, 15, generation)
 
 
 def count_notes(cluster, tenant):

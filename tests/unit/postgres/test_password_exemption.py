@@ -1,8 +1,9 @@
-"""A login may have a different password on each server only for its server-wide access."""
+"""A login may have a different password on each server only if it can read all data on both."""
 
 import pytest
 
 from tenantshift.protocol.access import PUBLIC, Boundary, RoleGraph, RoleNode
+from tenantshift.protocol.password_hashes import compute_md5_verifier, derive_verifier
 
 MEMBER, ADMIN = ["INHERIT", "SET"], ["ADMIN"]
 MONITOR = {"pg_monitor": MEMBER}
@@ -36,6 +37,12 @@ def find_password_conflict(attributes, memberships, grantee):
         ([], {**MONITOR, "readers": MEMBER}, "readers"),
         ([], {**MONITOR, "readers": ADMIN}, "readers"),
         ([], {"pg_write_all_data": MEMBER}, "staff"),
+        (["CREATEROLE"], {"owner": ADMIN}, "readers"),
+        (["CREATEROLE"], {"owner": ADMIN}, PUBLIC),
+        (["CREATEROLE"], {"provisioners": MEMBER}, "owner"),
+        ([], MONITOR, PUBLIC),
+        ([], MONITOR, "pg_monitor"),
+        ([], {"pg_write_all_data": MEMBER}, "owner"),
     ],
 )
 def test_ordinary_grant_requires_the_same_password(attributes, memberships, grantee):
@@ -46,20 +53,18 @@ def test_ordinary_grant_requires_the_same_password(attributes, memberships, gran
 @pytest.mark.parametrize(
     ("attributes", "memberships", "grantee"),
     [
-        (["CREATEROLE"], {"owner": ADMIN}, "readers"),
-        (["CREATEROLE"], {"owner": ADMIN}, PUBLIC),
-        (["CREATEROLE"], {"provisioners": MEMBER}, "owner"),
         (["REPLICATION"], {}, "staff"),
-        ([], MONITOR, PUBLIC),
-        ([], MONITOR, "pg_monitor"),
         ([], {"pg_read_all_data": MEMBER}, "staff"),
-        ([], {"pg_write_all_data": MEMBER}, "owner"),
     ],
 )
-def test_server_wide_access_allows_different_passwords(attributes, memberships, grantee):
+def test_access_to_all_data_allows_different_passwords(attributes, memberships, grantee):
     assert find_password_conflict(attributes, memberships, grantee) is None
 
 
-@pytest.mark.xfail(reason="W8: a monitoring login is exempt", raises=AssertionError, strict=True)
-def test_old_password_of_a_monitoring_login_gains_no_access_through_public():
-    assert find_password_conflict([], MONITOR, PUBLIC)
+@pytest.mark.parametrize(
+    "verifier", [derive_verifier("staff", "first", "key"), compute_md5_verifier("staff", "first")]
+)
+def test_reader_recognizes_only_its_password(verifier):
+    graph = RoleGraph({"staff": RoleNode(True, {}, verifier)})
+    reader = graph.collect_readers(Boundary(*3 * [frozenset(["staff"])]))["staff"]
+    assert [reader.has_password("staff", value) for value in ("first", "second")] == [True, False]

@@ -1,4 +1,4 @@
-"""The inspections of a large target make progress, and their cache never causes a refusal."""
+"""The inspections of a large target make progress, and their cache hides no change."""
 
 import asyncio
 from types import SimpleNamespace
@@ -19,7 +19,7 @@ class Target:
     def __init__(self, monkeypatch, count, delay_seconds=0.0):
         self.copies = {f"tenant{index}": CopyId(f"tenant{index}", 1) for index in range(count)}
         self.public_databases, self.inspected_databases, self.inspections = set(), [], {}
-        self.time = 1000.0
+        self.busy_databases, self.time = set(), 1000.0
 
         async def inspect_grantees(server, database):
             self.time += delay_seconds
@@ -29,6 +29,11 @@ class Target:
         async def read_connect_grants(server, databases):
             return dict.fromkeys(databases, OPEN_BOUNDARY)
 
+        async def read_activity(server, databases):
+            idle = set(databases) - self.busy_databases
+            return {name: str(name in self.public_databases) for name in idle}
+
+        monkeypatch.setattr(residents, "read_activity", read_activity)
         monkeypatch.setattr(residents, "inspect_grantees", inspect_grantees)
         monkeypatch.setattr(residents, "read_connect_grants", read_connect_grants)
         monkeypatch.setattr(asyncio.get_running_loop(), "time", lambda: self.time)
@@ -50,8 +55,10 @@ class Target:
         await check.refuse_gains(RoleGraph({}), RoleGraph({"new": RoleNode(True, {})}), ["new"], ())
 
 
-async def test_small_target_sees_each_new_grant(monkeypatch):
-    target = Target(monkeypatch, residents.UNCACHED_DATABASE_COUNT)
+@pytest.mark.parametrize("busy_databases", [set(), {"tenant7"}])
+async def test_large_target_sees_each_new_grant(monkeypatch, busy_databases):
+    target = Target(monkeypatch, 4000)
+    target.busy_databases = busy_databases
     await target.check_new_login()
     target.public_databases.add("tenant7")
     with pytest.raises(RefusedError, match="tenant7"):
@@ -60,7 +67,7 @@ async def test_small_target_sees_each_new_grant(monkeypatch):
 
 async def test_slow_inspections_finish_over_several_attempts(monkeypatch):
     target = Target(monkeypatch, 40, delay_seconds=0.9)
-    start_time = target.time
+    start_time, target.busy_databases = target.time, set(target.copies)
     for _ in range(40 // 3):
         with pytest.raises(MoveWaitingError):
             await target.check_new_login(start_time)
@@ -68,33 +75,23 @@ async def test_slow_inspections_finish_over_several_attempts(monkeypatch):
     assert sorted(target.inspected_databases) == sorted(target.copies)
 
 
-async def test_large_target_keeps_only_the_results_without_a_grant(monkeypatch):
+async def test_large_target_inspects_only_the_changed_databases_again(monkeypatch):
     target = Target(monkeypatch, 4000)
     await target.check_new_login()
     await target.check_new_login()
     assert len(target.inspected_databases) == 4000
 
     target.public_databases.add("tenant7")
-    target.time += 4000 * residents.CACHE_SECONDS_PER_DATABASE
     with pytest.raises(RefusedError, match="tenant7"):
         await target.check_new_login()
     target.public_databases.clear()
     await target.check_new_login()
+    assert target.inspected_databases[4000:] == ["tenant7", "tenant7"]
 
 
 async def test_tenant_that_returns_is_inspected_again(monkeypatch):
     target = Target(monkeypatch, 4000)
     await target.check_new_login()
     target.copies["tenant7"] = CopyId("tenant7", 3)
-    target.public_databases.add("tenant7")
-    with pytest.raises(RefusedError, match="tenant7"):
-        await target.check_new_login()
-
-
-@pytest.mark.xfail(reason="W19", raises=pytest.fail.Exception, strict=True)
-async def test_large_target_sees_each_new_grant(monkeypatch):
-    target = Target(monkeypatch, residents.UNCACHED_DATABASE_COUNT + 1)
     await target.check_new_login()
-    target.public_databases.add("tenant7")
-    with pytest.raises(RefusedError, match="tenant7"):
-        await target.check_new_login()
+    assert target.inspected_databases[4000:] == ["tenant7"]

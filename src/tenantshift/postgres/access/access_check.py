@@ -9,6 +9,7 @@ from functools import partial
 
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.records import IMPORT_ROLES
+from tenantshift.handoff.state import LedgerState
 from tenantshift.postgres.access.boundary import read_role_graph
 from tenantshift.postgres.access.residents import GranteeInspection, ResidentCheck
 from tenantshift.postgres.access.role_changes import RoleChanges
@@ -74,6 +75,13 @@ class AccessCheck:
             and self._is_one_password(role.name, role.verifier, node.verifier)
         }
         readers = {k: reader for k, reader in required.readers.items() if k not in departed_names}
+        equal_passwords.update(
+            name
+            for name, reader in readers.items()
+            if (node := graph.nodes.get(name))
+            and self.is_stored_password(name, node.verifier)
+            and reader.has_password(name, self._get_passwords()[name])
+        )
         return graph.find_gain(required.boundary, readers, equal_passwords)
 
     async def check_boundary(self, required: DatabaseRoles) -> None:
@@ -87,7 +95,7 @@ class AccessCheck:
         if required.boundary:
             self._imports.pop(copy, None)
         for items in (self._imports, self._first_attempt_times):
-            for other in [other for other in items if state.get_role(other) not in IMPORT_ROLES]:
+            for other in [other for other in items if not _is_running_import(state, other)]:
                 del items[other]
         if not changes.is_empty:
             others = {other: roles for other, roles in self._imports.items() if other != copy}
@@ -111,12 +119,17 @@ class AccessCheck:
         graph: RoleGraph,
         predicted: RoleGraph,
     ) -> None:
-        """An import can become active without another check, even if an earlier agent had it."""
+        """An import can become active without another check, even if an earlier agent had it.
+
+        A staged import cannot, because it receives its roles again when it resumes.
+        """
         for other, entry in self._ledger.state.copies.items():
             if roles := others.get(other):
                 is_exposed = self._find_gain(predicted, roles) and not self._find_gain(graph, roles)
             else:
-                is_exposed = entry.role is CopyRole.PREPARED and other != copy
+                is_exposed = (
+                    entry.role is CopyRole.PREPARED and not entry.is_staged and other != copy
+                )
             if is_exposed:
                 raise MoveWaitingError(
                     f"its logins could gain access to tenant {other.tenant}, which is arriving too"
@@ -143,6 +156,10 @@ class AccessCheck:
             except RefusedError as error:
                 errors.append(error)
         return errors
+
+
+def _is_running_import(state: LedgerState, copy: CopyId) -> bool:
+    return state.get_role(copy) in IMPORT_ROLES and not state.copies[copy].is_staged
 
 
 async def _check_residents(

@@ -1,13 +1,13 @@
 """Refuses a move whose roles would gain access to the databases that the target already has."""
 
 import asyncio
-import math
 from collections.abc import Collection
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.handoff.ledger import LocalLedger
+from tenantshift.postgres.access.activity import read_activity
 from tenantshift.postgres.access.boundary import inspect_grantees, read_connect_grants
 from tenantshift.postgres.schema.roles import refuse_conflict
 from tenantshift.postgres.sql.server import PostgresServer
@@ -25,9 +25,6 @@ from tenantshift.protocol.errors import MoveWaitingError
 from tenantshift.protocol.types import CopyId
 
 MAX_CONCURRENT_INSPECTIONS = 4
-UNCACHED_DATABASE_COUNT = 32
-CACHE_SECONDS_PER_DATABASE = 0.25
-"""Each inspection needs a session. This age limits a large server to four of them a second."""
 
 # OFFSET forces an index scan, which ends at the first match.
 _FIRST_USE_QUERY = """
@@ -42,6 +39,7 @@ _IS_OPEN_QUERY = "SELECT FROM pg_database WHERE datname = %s AND datallowconn"
 
 class GranteeInspection(NamedTuple):
     start_time: float
+    activity: str | None  # as from `read_activity`, before the inspection
     grantees: frozenset[str]  # as from `inspect_grantees`
 
 
@@ -94,28 +92,35 @@ class ResidentCheck:
         return next(iter(await self.server.fetch_column(_FIRST_USE_QUERY, role, databases)), None)
 
     async def _find_unrecorded_grant(self, role: str, databases: list[str]) -> str | None:
-        """Inspect those of `databases` that are tenants. A refusal needs a current result."""
+        """Inspect those of `databases` that are tenants, unless they provably have not changed."""
         state, all_copies = self.ledger.state, self.names.get_copies_by_name()
         for copy in self.inspections.keys() - state.copies.keys():
             del self.inspections[copy]
         copies = {name: all_copies[name] for name in databases if name in all_copies}
-        max_age = CACHE_SECONDS_PER_DATABASE * max(0, len(copies) - UNCACHED_DATABASE_COUNT)
+        activities = await read_activity(self.server, list(copies))
         found, outdated = [], []
         for database, copy in copies.items():
-            start_time, grantees = self.inspections.get(copy, (-math.inf, frozenset()))
-            if start_time < self.start_time - (0 if role in grantees else max_age):
+            inspection = self.inspections.get(copy)
+            if not (inspection and self._is_current(inspection, activities.get(database))):
                 outdated.append(database)
-            elif role in grantees:
+            elif role in inspection.grantees:
                 found.append(database)
 
         async def check_database(database: str) -> None:
-            if not found and role in await self._inspect_database(database, copies[database]):
+            copy, activity = copies[database], activities.get(database)
+            if not found and role in await self._inspect_database(database, copy, activity):
                 found.append(database)
 
         await map_concurrently(check_database, outdated, MAX_CONCURRENT_INSPECTIONS)
         return min(found, default=None)
 
-    async def _inspect_database(self, database: str, copy: CopyId) -> frozenset[str]:
+    def _is_current(self, inspection: GranteeInspection, activity: str | None) -> bool:
+        is_unchanged = activity is not None and activity == inspection.activity
+        return is_unchanged or inspection.start_time >= self.start_time
+
+    async def _inspect_database(
+        self, database: str, copy: CopyId, activity: str | None
+    ) -> frozenset[str]:
         """Nobody can use a database that is closed, but a frozen one may open again."""
         start_time = asyncio.get_running_loop().time()
         if self.deadline is not None and start_time > self.deadline:
@@ -129,7 +134,7 @@ class ResidentCheck:
                     f'the target cannot read the grants of database "{database}": {error}'
                 ) from None
             return frozenset()
-        self.inspections[copy] = GranteeInspection(start_time, grantees)
+        self.inspections[copy] = GranteeInspection(start_time, activity, grantees)
         return grantees
 
 
