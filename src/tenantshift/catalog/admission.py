@@ -242,6 +242,7 @@ def admit_creations(
         try:
             _check_idle(request.tenant, previous, expected_server=None)
             _check_selector(request.tenant, request.selector, server)
+            _check_target_durable(server, is_stage_only=False)
             is_adoption = request.adopted_database is not None
             capacity = reserve_copy(ServerRecords(server, capacity), copy, reservation, is_adoption)
         except AdmissionError as error:

@@ -10,7 +10,7 @@ SERVER_TRANSITIONS: dict[ServerState, set[ServerState]] = {
     ServerState.ACTIVE: {
         ServerState.CORDONED,  # `cordon`, or a catalog backup with a cordon
         ServerState.DRAINING,  # a drain or rebuild claims it
-        ServerState.DRAINED,  # it refuses to unseal, or a recovery finds it sealed
+        ServerState.DRAINED,  # it refuses to unseal, is found sealed, or was erased while unsynced
     },
     ServerState.CORDONED: {
         ServerState.ACTIVE,  # `uncordon`

@@ -107,7 +107,13 @@ def start_next_incarnation(transaction: RecordTransaction, name: str) -> ServerR
     server, capacity = read_server(transaction, name)
     if not capacity.is_empty:
         raise RefusedError(f"server {name} still has tenants or unresolved moves")
-    transaction.put(CAPACITIES[name], CapacityRecord(version=capacity.version))
+    return write_next_incarnation(transaction, server, capacity)
+
+
+def write_next_incarnation(
+    transaction: RecordTransaction, server: ServerRecord, capacity: CapacityRecord
+) -> ServerRecord:
+    transaction.put(CAPACITIES[server.name], CapacityRecord(version=capacity.version))
     successor = replace(
         server,
         incarnation=server.incarnation + 1,

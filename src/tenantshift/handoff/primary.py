@@ -111,6 +111,7 @@ class Primary:
             request_rate=self.driver.get_request_rate(),
             activated=self.activations.list_copies(self.state),
             committed=self.driver.get_committed_position(),
+            is_unsynced=self.state.is_unsynced,
         )
 
     def get_copy_status(self, copy: CopyId) -> CopyStatus:

@@ -499,12 +499,12 @@ class TenantDeleted(DeletionStarted, frozen=True):
     def check(self, state: LedgerState) -> None:
         if not self.remote_server:
             super().check(state)
-        elif self._build_deletion(state) in state.deletions.get(self.copy.tenant, ()):
+            return
+        _require_durable(state)  # Also for a repetition, whose sender may be erased next.
+        if self._build_deletion(state) in state.deletions.get(self.copy.tenant, ()):
             raise AlreadyAppliedError(f"the deletion of copy {self.copy} is recorded")
-        elif self.copy in state.copies:
+        if self.copy in state.copies:
             raise StaleEpochError(f"copy {self.copy} is on this server")
-        else:
-            _require_durable(state)
 
     def apply(self, state: LedgerState) -> None:
         if deletion := self._build_deletion(state):
@@ -634,9 +634,8 @@ class UnsyncedEntered(BaseRecord, frozen=True):
     def check(self, state: LedgerState) -> None:
         if state.sync_state is not None:
             raise AlreadyAppliedError(f"the server has sync_state={state.sync_state}")
-        has_own_copy = any(e.role is not CopyRole.IMPORTING for e in state.copies.values())
-        if has_own_copy or state.handoffs or state.deletions or state.deleted_epochs:
-            raise RefusedError("the server holds a tenant's copy, or evidence about a tenant")
+        for entry in state.copies.values():
+            _require_role(state, entry.copy, CopyRole.IMPORTING)
         if state.sealed:
             raise RefusedError("the server is sealed")
 

@@ -97,6 +97,9 @@ def _build_agent(
             member.name: layout.get_address(member, "rpc")
             for member in _list_etcd_members(layout, server)
         },
+        instance_addresses={
+            item.name: layout.get_address(item, "rpc") for item in list_instances(layout, server)
+        },
         max_retained_wal_bytes=fleet.postgres.max_retained_wal_bytes,
         default_pool_mode=fleet.gateway.default_pool_mode,
         hooks={name: tuple(argv) for name, argv in fleet.hooks.items()},

@@ -33,6 +33,7 @@ from tenantshift.postgres.monitors.resources import STANDBY_INTERVAL_SECONDS, Re
 from tenantshift.postgres.moves.driver import PostgresDriver
 from tenantshift.postgres.moves.import_names import restore_original_names
 from tenantshift.postgres.moves.retired_sessions import RetiredSessions
+from tenantshift.postgres.moves.server_sync import ServerSync
 from tenantshift.postgres.moves.start_check import StartCheck
 from tenantshift.postgres.routing.cancellation import CancellationConfirmer
 from tenantshift.postgres.routing.directory import Directory
@@ -49,7 +50,7 @@ from tenantshift.postgres.state.settings import AgentSettings
 from tenantshift.postgres.state.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.export import ExportContext
 from tenantshift.postgres.transfer.messages import ApplyBatch
-from tenantshift.protocol import gateways, postgres, preflight, role_lookup
+from tenantshift.protocol import gateways, postgres, preflight, role_lookup, server_sync
 from tenantshift.protocol.cancellation import ConfirmCancellation
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.membership import ServerAssignment
@@ -112,6 +113,9 @@ class AgentPrimary:
         self.promotion_delay = PromotionDelayMonitor(
             driver.server, host, self.directory.confirmer, service.problems
         )
+        self.sync = ServerSync(
+            driver, context.network, context.settings.instance_addresses, incarnation
+        )
         self.incarnation = incarnation
         self._host = host
         self._service = service
@@ -132,6 +136,7 @@ class AgentPrimary:
             await check_primary_is_current(session, host)
         primary = cls(context, await _start_driver(context, server, host), host, incarnation)
         await primary._start_check.check_ledger(context.election, host)
+        await primary.sync.close_orphaned_phases()
         await primary._running_instances.record_primary()
         await primary._pool_modes.store_earlier_default()
         async with server.borrow_session() as session:
@@ -153,6 +158,7 @@ class AgentPrimary:
             await asyncio.gather(self.driver.committer.confirm_periodically(), scheduler)
         finally:
             scheduler.cancel()
+            self.sync.jobs.close()
 
     def _list_tasks(self) -> list[PeriodicTask]:
         driver, host, problems = self.driver, self._host, self._service.problems
@@ -205,6 +211,7 @@ class AgentPrimary:
             PeriodicTask(
                 "watching the converted server", 1, driver.conversion_check.monitor_server
             ),
+            PeriodicTask("watching the unsynced server", 2, self.sync.monitor_server),
             PeriodicTask("checking passwords", 2, passwords.monitor_passwords, runs_at_start=True),
             PeriodicTask(
                 "checking the promotion delay", 2, delays.monitor_instances, runs_at_start=True
@@ -246,6 +253,8 @@ class AgentPrimary:
 REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[Any]]]] = {
     ApplyBatch: lambda primary: primary.driver.apply_batch,
     postgres.ConfirmStandbys: lambda primary: primary.confirm_standbys,
+    server_sync.EnterUnsynced: lambda primary: primary.sync.enter_unsynced,
+    server_sync.MakeDurable: lambda primary: primary.sync.make_durable,
     preflight.ListDatabases: lambda primary: primary.preflight.list_databases,
     preflight.InspectDatabases: lambda primary: primary.preflight.inspect_databases,
     preflight.CheckRequirements: lambda primary: primary.preflight.check_requirements,

@@ -14,7 +14,14 @@ from msgspec import Meta, Struct
 from tenantshift.protocol.errors import FailureCause
 from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.problems import Problem
-from tenantshift.protocol.types import DriverName, Durability, MovePhase, ServerState, Strategy
+from tenantshift.protocol.types import (
+    DriverName,
+    Durability,
+    MovePhase,
+    ServerState,
+    Strategy,
+    SyncState,
+)
 from tenantshift.protocol.windows import check_windows
 
 ACTOR_HEADER = "Tenantshift-Actor"
@@ -176,6 +183,7 @@ class ServerView(View, frozen=True, kw_only=True):
     standby_count: int | None = None
     allow_degraded_evacuation: bool = False
     durability: Durability = Durability.SYNCHRONOUS
+    sync_state: SyncState = SyncState.DURABLE
     healthy: bool
     generation: int
     primary: str | None

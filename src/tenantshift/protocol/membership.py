@@ -212,6 +212,8 @@ class RequestPromotion(Request[AssignmentReply], frozen=True, kw_only=True):
 
     A promotion or point-in-time recovery starts a timeline, and so gives up the commits it lacks.
     """
+    is_erased_unsynced: bool = False
+    """PostgreSQL: every instance has confirmed that the incarnation activated no copy."""
 
 
 class LedgerVerdict(AssignmentReply, frozen=True, kw_only=True):

@@ -197,6 +197,7 @@ class UsageReport(Struct, frozen=True):
     activated: tuple[CopyId, ...] = ()
     """The latest imports that this report includes. Their reservations count twice if kept."""
     committed: LogPosition = EMPTY_LOG_POSITION
+    is_unsynced: bool = False
 
     @property
     def order(self) -> tuple[int, int, int]:

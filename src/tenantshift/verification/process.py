@@ -115,11 +115,14 @@ class ClusterProcess:
         self.kill()
         self.start()
 
-    def wipe_disk(self) -> None:
-        """Kills the process and empties its data directory."""
+    def kill_process_tree(self) -> None:
         tree = self.list_process_tree()
         _send_signal(tree, signal.SIGKILL)
         wait_until(lambda: not any(map(is_process_alive, tree)), f"{self.name} has exited")
+
+    def wipe_disk(self) -> None:
+        """Kills the process and empties its data directory."""
+        self.kill_process_tree()
         for entry in os.scandir(self.data_directory):
             (shutil.rmtree if entry.is_dir(follow_symlinks=False) else os.unlink)(entry.path)
 

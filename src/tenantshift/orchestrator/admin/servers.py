@@ -181,6 +181,7 @@ class ServerAdmin:
             driver=server.driver,
             state=self._get_state(server),
             state_reason=self._get_state_reason(server),
+            sync_state=server.sync_state,
             labels=server.labels,
             incarnation=server.incarnation,
             tenant_count=capacity.placement_count,

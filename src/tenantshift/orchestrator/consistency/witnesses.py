@@ -82,7 +82,7 @@ async def transfer_deletion_evidence(core: OrchestratorCore, server: ServerRecor
         and other.state is not ServerState.REBUILDING
     ]
     deletions = await core.commands.send(ListDeletions(**get_recipient(server))) if others else {}
-    ring = _WitnessRing(filter(core.fleet.is_available, others))
+    ring = _WitnessRing(filter(core.fleet.can_witness, others))
     incarnations = {other.name: other.incarnation for other in others}
     assigned = defaultdict[str, list[_Deletion]](list)
     for tenant, evidence in deletions.items():
@@ -114,7 +114,7 @@ async def _store_evidence(core: OrchestratorCore, deletion: _Deletion | None) ->
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(WITNESS_TIMEOUT_SECONDS):
             while witnesses := list(filter(is_witness, core.fleet.servers.values())):
-                ring = _WitnessRing(filter(core.fleet.is_available, witnesses))
+                ring = _WitnessRing(filter(core.fleet.can_witness, witnesses))
                 if names := ring.select_witnesses(tenant):
                     with contextlib.suppress(TenantshiftError):
                         await get_first_result(_send_evidence(core, n, deletions) for n in names)

@@ -111,9 +111,13 @@ class FleetView:
             and self.heartbeats.get_primary_heartbeat(server) is not None
         )
 
+    def can_witness(self, server: ServerRecord) -> bool:
+        """A restart erases a server that is not durable, with all its evidence."""
+        return server.is_durable and self.is_available(server)
+
     def list_witnesses(self) -> list[str]:
         """Return the servers that store evidence of a region-wide change, available ones first."""
-        servers = sorted(self.servers.values(), key=self.is_available, reverse=True)
+        servers = sorted(self.servers.values(), key=self.can_witness, reverse=True)
         return [server.name for server in servers[:WITNESS_COUNT]]
 
     def is_healthy(self, server: ServerRecord) -> bool:

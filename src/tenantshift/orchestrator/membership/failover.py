@@ -25,6 +25,7 @@ from tenantshift.catalog.servers import (
     read_region,
     start_next_incarnation,
 )
+from tenantshift.catalog.sync_states import record_damage
 from tenantshift.catalog.tables import Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.wakeup import Wakeup
@@ -109,6 +110,8 @@ def promote_member(
     candidates = server.members if may_be_stale else current.in_sync
     if not is_current or request.member not in candidates or server.is_lost:
         return server, None
+    if request.is_erased_unsynced and (successor := record_damage(transaction, server)):
+        return successor, None
     capacity = transaction.get(CAPACITIES[server.name]) or CapacityRecord()
     reported = max(reported, capacity.committed)  # A whole move can fall between two heartbeats.
     is_empty = request.log_end == EMPTY_LOG_POSITION

@@ -24,6 +24,7 @@ from tenantshift.catalog.records import (
 )
 from tenantshift.catalog.server_states import change_server_state
 from tenantshift.catalog.servers import ServerRecords, apply_report
+from tenantshift.catalog.sync_states import match_sync_state
 from tenantshift.handoff.records import COMPLETE_INACTIVE_ROLES
 from tenantshift.protocol.commands import CopyEntry, ServerInventory
 from tenantshift.protocol.drivers import DRIVERS
@@ -183,6 +184,7 @@ class Reconstruction:
         )
         if server.name in self._servers_to_repair:
             server = replace(server, repair_requested_at=self._wall_time)
+        server = match_sync_state(server, inventory.report.is_unsynced)
         return ServerRecords(_match_seal(server, inventory), capacity)
 
     def _raise_last_epoch(self, tenant: str, epoch: int) -> None:

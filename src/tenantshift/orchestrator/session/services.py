@@ -21,6 +21,7 @@ from tenantshift.orchestrator.workflows.floor_pruning import prune_floors_period
 from tenantshift.orchestrator.workflows.move import MoveWorkflow
 from tenantshift.orchestrator.workflows.pin_expiry import PinExpiryWorkflow
 from tenantshift.orchestrator.workflows.server import ServerWorkflow
+from tenantshift.orchestrator.workflows.server_sync import ServerSyncWorkflow
 from tenantshift.orchestrator.workflows.tenant import (
     CreationWorkflow,
     DeletionWitnessWorkflow,
@@ -51,6 +52,7 @@ class Services:
         core.engine.register(DeletionWitnessWorkflow(core))
         core.engine.register(PinExpiryWorkflow(core))
         core.engine.register(ServerWorkflow(core))
+        core.engine.register(ServerSyncWorkflow(core))
         core.engine.register(RecoveryWorkflow(core))
 
         self.dispatcher = Dispatcher()

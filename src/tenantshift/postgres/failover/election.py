@@ -26,6 +26,7 @@ from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.state.ledger_store import read_identity, start_generation
 from tenantshift.postgres.state.settings import AgentSettings
 from tenantshift.postgres.state.standbys import LEAVE_FORK_SEGMENT
+from tenantshift.postgres.state.sync_phases import ERASED_INCARNATION_SETTING
 from tenantshift.protocol import membership
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotPrimaryError
 from tenantshift.protocol.membership import ServerAssignment
@@ -199,8 +200,13 @@ class AgentElection:
         # The other agent may serve a promoted standby that this one cannot reach.
         may_peer_serve = self.is_peer_serving or not self._is_peer_reachable
         is_tentative = may_peer_serve and log_end != EMPTY_LOG_POSITION
+        is_erased = log_end == EMPTY_LOG_POSITION and await host.session.fetch_value(
+            "SELECT current_setting(%s, true)", ERASED_INCARNATION_SETTING
+        ) == str(assignment.incarnation)
         try:
-            reply = await self.request_promotion(assignment, log_end, is_tentative, timeline_start)
+            reply = await self.request_promotion(
+                assignment, log_end, is_tentative, timeline_start, is_erased
+            )
         except TRANSIENT_ERRORS:
             if not await self.has_current_evidence(host.session, host):
                 raise
@@ -221,6 +227,7 @@ class AgentElection:
         log_end: LogPosition,
         is_tentative: bool,
         timeline_start: LogPosition = EMPTY_LOG_POSITION,
+        is_erased_unsynced: bool = False,
     ) -> membership.AssignmentReply | None:
         """Return None unless this agent is promoted."""
         request = membership.RequestPromotion(
@@ -231,6 +238,7 @@ class AgentElection:
             log_end=log_end,
             is_tentative=is_tentative,
             timeline_start=timeline_start,
+            is_erased_unsynced=is_erased_unsynced,
         )
         reply = await self._control_plane.call(request)
         promoted = (reply.assignment.incarnation, reply.assignment.configuration.primary)

@@ -10,6 +10,7 @@ from tenantshift.postgres.instance.settings import (
     ReinstallInstance,
 )
 from tenantshift.postgres.instance.supervisor import Supervisor
+from tenantshift.postgres.state.sync_phases import AdvanceSyncPhase, SealInstance
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.runtime.child_process import open_service_directory
 from tenantshift.runtime.http_endpoints import serve_process_http
@@ -27,6 +28,8 @@ async def serve_instance(settings: InstanceSettings, context: ProcessContext) ->
         dispatcher.register(ChooseEndedIncarnation, supervisor.reinstaller.choose_ended_incarnation)
         dispatcher.register(PlanRestart, supervisor.planned_restart.plan_restart)
         dispatcher.register(DelayPromotion, supervisor.planned_restart.delay_promotion)
+        dispatcher.register(AdvanceSyncPhase, supervisor.sync_control.advance_phase)
+        dispatcher.register(SealInstance, supervisor.sync_recovery.seal_instance)
         await context.serve_rpc(dispatcher)
         async with serve_process_http(context, check_health=supervisor.check_health):
             await supervisor.run()

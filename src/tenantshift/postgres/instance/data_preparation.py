@@ -28,6 +28,7 @@ from tenantshift.postgres.instance.settings import (
     InstanceStatus,
     PeerStatuses,
 )
+from tenantshift.postgres.instance.sync_markers import INCLUDE_DIRECTIVE
 from tenantshift.postgres.instance.wal_files import WalFiles
 from tenantshift.postgres.instance.wal_reader import WalReader
 from tenantshift.postgres.sql.programs import find_server_directory
@@ -203,6 +204,8 @@ class DataPreparation:
             await self._directory.run_child(argv, variables={"TZ": "UTC"})
         finally:
             password_file.unlink()
+        configuration = staging / "postgresql.conf"
+        write_service_file(configuration, configuration.read_text() + INCLUDE_DIRECTIVE)
         self._files.remove_marker()
         if self._settings.list_peers():
             write_service_file(self._files.only_copy_marker, "")

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, field
 
+from tenantshift.postgres.state.sync_phases import SyncMarker
 from tenantshift.protocol.network import Request
 from tenantshift.runtime.settings import ProcessSettings
 from tenantshift.runtime.stored_json import FORMAT_VERSION
@@ -124,6 +125,7 @@ class InstanceStatus(Struct, frozen=True):
     unchecked_wal: UncheckedWal | None = None  # only without `wal`
     unchecked_wal_upstreams: frozenset[str] = frozenset()  # which could extend `unchecked_wal`
     has_responsive_disk: bool = False  # No recent write to it was slow.
+    sync_marker: SyncMarker | None = None  # possibly of an earlier installation
 
     @property
     def is_empty(self) -> bool:

@@ -15,6 +15,7 @@ from tenantshift.postgres.instance.settings import (
     ReadUncheckedWal,
     UncheckedWal,
 )
+from tenantshift.postgres.instance.sync_markers import SyncMarkerStore
 from tenantshift.postgres.instance.tablespaces import identify_directory
 from tenantshift.postgres.instance.wal_reader import WalReader
 from tenantshift.protocol.errors import UnavailableError
@@ -29,6 +30,7 @@ class StatusReader:
         wal_reader: WalReader,
         admission: AdmissionFile,
         disk_probe: DiskProbe,
+        sync_markers: SyncMarkerStore,
     ) -> None:
         self.guard: DataGuard | None = None
         """The guard of the running Patroni, or None before its start and on a single instance."""
@@ -39,6 +41,7 @@ class StatusReader:
         self._wal_reader = wal_reader
         self._admission = admission
         self._disk_probe = disk_probe
+        self._sync_markers = sync_markers
         self._repair_problem: str | None = None
 
     def report_repair(self, problem: str) -> None:
@@ -86,6 +89,7 @@ class StatusReader:
             unchecked_wal=None if wal else unchecked_wal,
             unchecked_wal_upstreams=upstreams,
             has_responsive_disk=self._disk_probe.is_responsive,
+            sync_marker=self._sync_markers.latest,
         )
         if status.is_ready:
             self.problem = self._repair_problem = None

@@ -32,6 +32,9 @@ from tenantshift.postgres.instance.replacements import PeerReplacements
 from tenantshift.postgres.instance.replica import PatroniReplica
 from tenantshift.postgres.instance.settings import Installation, InstanceSettings, InstanceStatus
 from tenantshift.postgres.instance.status_reader import StatusReader
+from tenantshift.postgres.instance.sync_control import SyncControl
+from tenantshift.postgres.instance.sync_markers import SyncMarkerStore
+from tenantshift.postgres.instance.sync_recovery import SyncRecovery
 from tenantshift.postgres.instance.tablespace_stamps import TablespaceStamps, format_stamp_owner
 from tenantshift.postgres.instance.wal_reader import WalReader
 from tenantshift.postgres.sql.programs import find_server_directory
@@ -79,8 +82,15 @@ class Supervisor:
             settings, self._disk_probe, wal_reader, probe_peers, self._restart_instance
         )
         self.installations = InstallationStore(settings, files, probe_peers)
+        markers = SyncMarkerStore(directory.path, self.installations)
         self.status = StatusReader(
-            files, self.installations, self._peers, wal_reader, self._admission, self._disk_probe
+            files,
+            self.installations,
+            self._peers,
+            wal_reader,
+            self._admission,
+            self._disk_probe,
+            markers,
         )
         self.planned_restart = PlannedRestart(
             settings.name, directory, files, self._peers, self.status.read_status
@@ -102,6 +112,18 @@ class Supervisor:
             wal_reader,
             probe_peers,
             context.get_credentials,
+            self.status.report_repair,
+        )
+        self.sync_control = SyncControl(
+            settings, files, markers, wal_reader, self.status.read_status, probe_peers
+        )
+        self.sync_recovery = SyncRecovery(
+            settings,
+            files,
+            self.installations,
+            markers,
+            self._peers,
+            self._preparation,
             self.status.report_repair,
         )
 
@@ -142,6 +164,11 @@ class Supervisor:
 
     async def _run_instance(self) -> None:
         await self._disk_watchdog.wait_for_disk()
+        await self.sync_recovery.erase_damaged_data()
+        async with _run_monitors(self.sync_control.monitor_instance(self._restart_instance)):
+            await self._start_instance()
+
+    async def _start_instance(self) -> None:
         needs_clone, self._needs_clone = self._needs_clone, False
         system_identifier = await self._preparation.prepare_data(needs_clone)
         installation = self.installations.current

@@ -205,6 +205,12 @@ class WalReader:
             yield session
 
     @contextlib.asynccontextmanager
+    async def open_own_session(self) -> AsyncIterator[SqlSession]:
+        """Yield a session without a timeout in this instance's maintenance database."""
+        with contextlib.closing(await self._connect(self._sql_address)) as session:
+            yield session
+
+    @contextlib.asynccontextmanager
     async def _open_session(self, sql_address: str, **parameters: str) -> AsyncIterator[SqlSession]:
         session = await self._connect(sql_address, **parameters)
         with contextlib.closing(session), close_after_timeout(session, QUERY_TIMEOUT_SECONDS):

@@ -59,7 +59,9 @@ async def collect_facts(
     roles = await list_enabled_roles(server)
     is_stored_password = driver.lifecycle.roles.access_check.is_stored_password
     facts = ServerFacts(
-        findings=await check_settings(server, driver.ledger.state.limits or ServerLimits()),
+        findings=await check_settings(
+            server, driver.ledger.state.limits or ServerLimits(), driver.ledger.state.is_unsynced
+        ),
         roles=roles,
         required_roles=(required_roles := await collect_required_roles(server, databases)),
         role_databases=await find_using_databases(server, required_roles),

@@ -111,7 +111,7 @@ class PostgresDriver:
         )
         pacer = ImportPacer(server, self.usage.has_traffic, context.gateways.measure_round_trip)
         self.templates = TemplateCache(server, self.ledger, self.usage, pacer)
-        self._checkpointer = ImportCheckpointer(server, self.usage)
+        self._checkpointer = ImportCheckpointer(server, self.usage, self.ledger)
         self._export_context = context
         self._freezes = AsynchronousFreezes(
             server, standbys, ServerClient(context.network), service.is_target_lost

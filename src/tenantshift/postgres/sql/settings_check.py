@@ -86,11 +86,15 @@ async def read_settings_manager(session: SqlSession) -> SettingsManager:
     return SettingsManager(*(await session.fetch_rows(_MANAGER_QUERY))[0])
 
 
-async def check_settings(server: PostgresServer, limits: ServerLimits) -> list[Finding]:
+async def check_settings(
+    server: PostgresServer, limits: ServerLimits, is_unsynced: bool = False
+) -> list[Finding]:
     rows = await server.fetch_rows(_SETTINGS_QUERY)
     ((slot_count, sender_count),) = await server.fetch_rows(_OTHER_REPLICATION_QUERY)
     async with server.borrow_session() as session:
         manager = await read_settings_manager(session)
+    if is_unsynced:
+        rows = [row for row in rows if row[0] != "fsync"]
     return list(_compare_settings(rows, manager, limits, slot_count, sender_count))
 
 
@@ -112,7 +116,7 @@ def _compare_settings(
         )
 
     for name, (expected, consequence) in _REQUIRED_SETTINGS.items():
-        if values[name] != expected:
+        if values.get(name, expected) != expected:
             yield Finding("error", *describe_setting(name, consequence, expected))
     if values["max_slot_wal_keep_size"] == "-1":
         consequence = "only the agents limit the WAL that a replication slot retains"

@@ -30,6 +30,10 @@ class AgentSettings(ProcessSettings, frozen=True, kw_only=True):
         dict[str, str],
         Meta(description="JSON object of the RPC addresses of Patroni's etcd members, by name"),
     ] = field(default_factory=dict)
+    instance_addresses: Annotated[
+        dict[str, str],
+        Meta(description="JSON object of the RPC addresses of the instances' supervisors, by name"),
+    ] = field(default_factory=dict)
     max_retained_wal_bytes: Annotated[
         int, Meta(gt=0, description="a move whose replication slot retains more rolls back")
     ] = DEFAULT_MAX_RETAINED_WAL_BYTES

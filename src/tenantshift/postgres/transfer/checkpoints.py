@@ -7,6 +7,7 @@ crash recovery replays the whole import, and DROP DATABASE or a shutdown waits f
 import asyncio
 import contextlib
 
+from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.lifecycle.usage import UsageTracker
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.protocol.errors import TenantshiftError
@@ -17,7 +18,8 @@ MAX_WRITE_RATE = 200.0
 
 
 class ImportCheckpointer:
-    def __init__(self, server: PostgresServer, usage: UsageTracker) -> None:
+    def __init__(self, server: PostgresServer, usage: UsageTracker, ledger: LocalLedger) -> None:
+        self._ledger = ledger
         self._server = server
         self._usage = usage
         self._unsynced_file_count = 0
@@ -28,6 +30,8 @@ class ImportCheckpointer:
 
     def start_checkpoint(self) -> None:
         """Do nothing while one runs, after few files, or while the tenants write many rows."""
+        if self._ledger.state.is_unsynced:  # One checkpoint at the end covers all imports.
+            self._unsynced_file_count = 0
         is_running = self._task is not None and not self._task.done()
         if (
             not is_running
