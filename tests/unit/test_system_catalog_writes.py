@@ -30,6 +30,7 @@ PERMITTED_FILES = {
     "postgres/schema/corrections.py",
     "postgres/schema/foreign_keys.py",
     "postgres/schema/index_builds.py",
+    "postgres/schema/properties.py",
     "postgres/schema/relation_oids.py",
     "postgres/schema/roles.py",
     "postgres/schema/schema_roles.py",

@@ -14,6 +14,7 @@ from tenantshift.postgres.access.released_copies import admit_routes, fence_rout
 from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.lifecycle.drop_obstacles import remove_drop_obstacles
 from tenantshift.postgres.lifecycle.drop_queue import DropQueue
+from tenantshift.postgres.lifecycle.import_checkpoints import ImportCheckpoints
 from tenantshift.postgres.lifecycle.partial_imports import PartialImports
 from tenantshift.postgres.lifecycle.row_tables import (
     create_row_table,
@@ -106,6 +107,7 @@ class DatabaseLifecycle:
         self._table_locks = weakref.WeakValueDictionary[CopyId, asyncio.Lock]()
         self._table_slots = asyncio.Semaphore(MAX_CONCURRENT_CHANGES)
         self.partial_imports = PartialImports(server)
+        self.import_checkpoints = ImportCheckpoints(server)
 
     async def create_database(self, spec: InitialCopySpec) -> None:
         copy, owner = spec.copy, spec.owner or OWNER_ROLE
@@ -171,6 +173,7 @@ class DatabaseLifecycle:
                 await self._drop_database(entry)
             await names.delete_entry(copy)
             await self.partial_imports.remove_copy(copy)
+            await self.import_checkpoints.remove_copy(copy)
 
     async def _drop_database(self, entry: CopyEntry) -> None:
         copy, names = entry.copy, self._names

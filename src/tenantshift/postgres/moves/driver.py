@@ -45,8 +45,9 @@ from tenantshift.postgres.state.names import (
 from tenantshift.postgres.state.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.checkpoints import ImportCheckpointer
 from tenantshift.postgres.transfer.export import Export, ExportContext
+from tenantshift.postgres.transfer.import_database import ImportContext, build_interruption_error
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
-from tenantshift.postgres.transfer.imports import Import, ImportContext, build_interruption_error
+from tenantshift.postgres.transfer.imports import Import
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.postgres.transfer.read_views import clean_source_database
 from tenantshift.postgres.transfer.templates import TemplateCache
@@ -145,11 +146,6 @@ class PostgresDriver:
         )
         self._outgoing: dict[CopyId, OutgoingMove] = {}  # by the target's copy
         self._incoming: dict[CopyId, IncomingMove] = {}
-        self._interrupted_imports = {
-            copy
-            for copy, entry in self.ledger.state.copies.items()
-            if entry.role in records.IMPORT_ROLES and not entry.is_staged
-        }
         self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
         self._rename: Rename | None = None  # commits with the committer's current record
         self._handoff_rename = handoff_rename = HandoffRename(server)
@@ -166,6 +162,7 @@ class PostgresDriver:
         await self._freezes.start()
         await self.unknown_handoffs.start()
         await self.lifecycle.partial_imports.create_table()
+        await self.lifecycle.import_checkpoints.create_table()
         await self.lifecycle.roles.create_tables()
         await self.server.configure_bulk_writes(has_standbys=self.standbys.required_count > 0)
         self.can_stream = await self.server.fetch_column("SHOW wal_level") == ["logical"]
@@ -524,8 +521,6 @@ class PostgresDriver:
         entry = self.ledger.state.copies.get(copy)
         if entry is None or entry.role not in records.IMPORT_ROLES or entry.is_staged:
             raise StaleEpochError(f"copy {copy} is not being imported")
-        if copy in self._interrupted_imports:
-            raise build_interruption_error(copy)
         return self._incoming.setdefault(copy, IncomingMove(self._incoming_context, copy))
 
     async def provide_access(self, request: ProvideAccess) -> None:

@@ -1,6 +1,7 @@
 """Compares two servers' settings, files and libraries that can change a database's results."""
 
 import contextlib
+import hashlib
 import re
 from collections.abc import Collection, Mapping
 
@@ -139,6 +140,12 @@ class CollationCheck:
             if not is_accepted(_format_difference(name), source.accepted_differences)
         }
         return cls(await find_changed_characters(target, session, probes), encoding)
+
+    @property
+    def digest(self) -> bytes:
+        """Two checks with the same digest accept the same text."""
+        items = sorted((name, sorted(text)) for name, text in self._changed_characters.items())
+        return hashlib.sha256(ascii(items).encode()).digest()
 
     def check_ascii(self) -> None:
         """Any query can compare such text, whatever the database contains."""

@@ -117,6 +117,21 @@ async def apply_properties(
     await check_properties(server, database, properties)
 
 
+async def reset_properties(server: PostgresServer, database: str) -> None:
+    """Reverse `apply_properties`, except for the owner and the security labels.
+
+    Only superusers can then connect, as to a new database. No command restores the default ACL.
+    """
+    oid = f"(SELECT oid FROM pg_database WHERE datname = {quote_literal(database)})"
+    await server.execute(
+        f"DELETE FROM pg_db_role_setting WHERE setdatabase = {oid}",
+        "DELETE FROM pg_shdepend WHERE (dbid, classid, objid, deptype) = "
+        f"(0, 'pg_database'::regclass, {oid}, 'a')",
+        "UPDATE pg_database d SET datallowconn = true, datconnlimit = 0, datacl = NULL "
+        f"WHERE oid = {oid}",
+    )
+
+
 def _build_setting_change(subject: str, setting: str) -> str:
     """SET would normalize the spaces and quotes of a path that was stored with FROM CURRENT."""
     name, _, value = setting.partition("=")

@@ -53,6 +53,7 @@ _SETTINGS = {
     "default_tablespace": "",
     "default_table_access_method": "heap",
     "jit": "off",
+    "synchronize_seqscans": "off",  # Two scans of a table then return its rows in the same order.
     "exit_on_error": "off",
     "constraint_exclusion": "off",
     "gin_fuzzy_search_limit": "0",

@@ -5,6 +5,8 @@ value, and no check runs again. A stored row can fail a check that is NOT VALID,
 or reads the clock. No application can connect to the database while the changes are in effect.
 """
 
+from collections.abc import Collection
+
 import msgspec
 from msgspec import Struct
 
@@ -139,6 +141,14 @@ WHERE items IS NOT NULL OR c.oid IN (SELECT indrelid FROM indexes)
 """
 
 
+# `IndexBuilder` adds settings to these functions.
+_FUNCTION_SETTINGS_QUERY = f"""
+SELECT format('UPDATE pg_proc SET proconfig = %L WHERE oid = ANY(%L) '
+              'AND proconfig IS DISTINCT FROM %1$L', proconfig, array_agg(oid))
+FROM pg_proc WHERE oid >= 16384 AND prolang NOT IN {COMPILED_LANGUAGES} GROUP BY proconfig
+"""
+
+
 class Adjustment(Struct, frozen=True, array_like=True):
     statement: str
     reverse_statement: str
@@ -177,6 +187,23 @@ class AdjustedRelation(Struct, frozen=True):
             f"UPDATE pg_index SET indislive = {are_maintained} WHERE indexrelid IN ({oids})",
             self.build_cache_invalidation(),
         ]
+
+
+async def build_undo_statements(
+    session: SqlSession, shared: list[Adjustment], relations: Collection[AdjustedRelation]
+) -> list[str] | None:
+    """Return statements that restore the catalogs' current state, whichever adjustments exist.
+
+    Return None if a round can lend a table, because `lend_tables` keeps its changes to itself.
+    """
+    if any(relation.is_lent for relation in relations):
+        return None
+    statements = [adjustment.reverse_statement for adjustment in shared]
+    for relation in relations:
+        adjustments = filter(None, (*relation.storage_adjustments, relation.role_adjustment))
+        if reverse_statements := [adjustment.reverse_statement for adjustment in adjustments]:
+            statements += *reverse_statements, relation.build_cache_invalidation()
+    return statements + [text for (text,) in await session.fetch_rows(_FUNCTION_SETTINGS_QUERY)]
 
 
 async def read_adjustments(session: SqlSession) -> tuple[list[Adjustment], list[AdjustedRelation]]:

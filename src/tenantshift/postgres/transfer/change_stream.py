@@ -12,7 +12,7 @@ from tenantshift.postgres.sql.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.sql.server import POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer.changes import ChangeSet
-from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.errors import RefusedError, TransferInterruptedError
 
 BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 SLOT_PREFIX = "tenantshift_"
@@ -223,7 +223,7 @@ class ChangeStream:
         while not self._messages:
             messages = await self._walsender.read_copy_messages()
             if not messages:
-                raise RefusedError("the source ended the change stream")
+                raise TransferInterruptedError("the source ended the change stream")
             self._messages.extend(message for message in messages if message[0] == ord("w"))
         return self._messages.popleft()
 

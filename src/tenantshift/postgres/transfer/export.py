@@ -1,4 +1,4 @@
-"""The source's side of one move: its sessions, its rounds and its freeze."""
+"""The source's side of one transfer: its sessions, its rounds and its freeze."""
 
 import asyncio
 import contextlib
@@ -8,7 +8,7 @@ from typing import Any
 
 import structlog
 
-from tenantshift.concurrency.tasks import gather_all
+from tenantshift.concurrency.tasks import gather_all, gather_pair
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.postgres.fencing.advisory_locks import AdvisoryLocks
 from tenantshift.postgres.fencing.write_fence import Fence
@@ -21,7 +21,13 @@ from tenantshift.postgres.state.gateway_client import GatewayClient
 from tenantshift.postgres.transfer.change_stream import ChangeStream
 from tenantshift.postgres.transfer.client_pause import check_locks_are_brief, pause_clients
 from tenantshift.postgres.transfer.lock_watchdog import LockWatchdog
-from tenantshift.postgres.transfer.messages import AwaitImports, BeginCutover
+from tenantshift.postgres.transfer.messages import (
+    AwaitImports,
+    BeginCutover,
+    CloseImport,
+    ImportState,
+    OpenImport,
+)
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.rounds import RoundCopier
 from tenantshift.postgres.transfer.schema_export import SchemaExport
@@ -34,6 +40,7 @@ from tenantshift.protocol.errors import (
     NotPrimaryError,
     RefusedError,
     TenantshiftError,
+    TransferInterruptedError,
     UnavailableError,
 )
 from tenantshift.protocol.failpoints import reach_task_failpoint
@@ -53,6 +60,8 @@ SLOT_WAIT_BYTES_PER_SECOND = 100 << 20
 """A large tenant waits longer for its slot, because it costs more to begin without one."""
 MAX_SCANNED_BYTES = 128 << 20
 """Scanning a smaller tenant in each round takes less time than one DROP DATABASE."""
+MAX_SCANNED_ROUND_SECONDS = 0.1
+"""A small tenant whose copy was staged gets a slot only if its rounds take longer."""
 MAX_UNSTREAMED_ROUND_SECONDS = 1.0
 """A `stream` move without a slot cuts over nevertheless if its rounds are this short."""
 UNSTREAMED_RETRY_SECONDS = 30.0
@@ -130,6 +139,8 @@ class Export:
     async def stage(self, report_progress: ProgressCallback) -> None:
         self._report_progress = report_progress
         await self._wait_for_task(self._copying)
+        self._copying = self._start_task(self._close_import())
+        await self._wait_for_task(self._copying)
 
     async def catch_up(self, report_progress: ProgressCallback, suspends_work: bool = True) -> None:
         self._report_progress = report_progress
@@ -182,7 +193,7 @@ class Export:
         self._tasks.discard(task)
         error = None if task.cancelled() else task.exception()
         if isinstance(error, SessionLostError):  # Its snapshot and slot cannot be restored.
-            self._stop(RefusedError(f"the source {error}"))
+            self._stop(TransferInterruptedError(f"the source {error}"))
         elif isinstance(error, RefusedError | NotPrimaryError):
             self._stop(error)
         elif error and not isinstance(error, TenantshiftError):
@@ -207,28 +218,20 @@ class Export:
     async def _copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
         await self._is_admitted.wait()
         server, database = self._server, self._database
-        properties = await read_properties(server, database)
-
-        async def open_session(**parameters: str) -> SqlSession:
-            session = await server.open_session(database, properties.client_encoding, **parameters)
-            self._sessions.append(session)
-            await session.execute("SET lock_timeout = 0")  # The move's own timeouts apply.
-            return session
-
-        async def start_stream() -> SqlSession:
-            walsender = await open_session(replication="database")
-            self._stream = ChangeStream(server, walsender)
-            await self._stream.try_start(self._choose_slot_timeout(footprint.size_bytes))
-            return walsender
-
-        streams = [start_stream()] if self._move.strategy is Strategy.STREAM else []
-        *_, self._session, self._schema_session = await gather_all(
-            [*streams, open_session(), open_session()]
+        self._properties = properties = await read_properties(server, database)
+        is_resumed = await self._open_import() is not ImportState.NEW
+        is_scanned = self._move.is_stage_only or (
+            is_resumed and footprint.size_bytes <= MAX_SCANNED_BYTES
+        )
+        starts = []
+        if self._move.strategy is Strategy.STREAM and not is_scanned:
+            starts.append(self._start_stream(self._choose_slot_timeout(footprint.size_bytes)))
+        (self._session, self._schema_session), _ = await gather_pair(
+            gather_all([self._open_session(), self._open_session()]), gather_all(starts)
         )
         self._lock_watchdog = LockWatchdog(server, self._session)
         self._cleanup.callback(self._lock_watchdog.close)
         (await self._lock_watchdog.start()).add_done_callback(self._handle_completion)
-        self._fence = Fence(server, database, [own.pid for own in self._sessions])
         schema = SchemaExport(
             server, database, properties, self._schema_session, self._sender, self._is_dumped
         )
@@ -238,16 +241,42 @@ class Export:
         self._rounds = RoundCopier(self._session, reader, schema, self._stream, self._sender)
         self._cleanup.callback(self._rounds.close)
         try:
-            await self._rounds.copy_everything(footprint, original_name, settings)
+            await self._rounds.copy_everything(
+                footprint, original_name, settings, is_resumed, self._move.is_stage_only
+            )
         except RefusedError:
             if schema.is_session_idle:  # PostgreSQL prints definitions from its newest catalogs.
                 await schema.check_catalogs()  # So a change explains a mismatch.
             raise
         await reach_task_failpoint("postgres.after_first_round")
+        if self._move.is_stage_only:
+            return
         await self._rounds.copy_changes(verify_whole_tables=True)
         if self._request_rate >= MIN_TENANT_RATE:
             await self._sender.add_step(AwaitImports("the database"))
             await self._sender.verify_results()
+
+    async def _open_import(self) -> ImportState:
+        subject = "the state of the import"
+        await self._sender.add_step(OpenImport(subject))
+        self._sender.expect_result(subject, None)
+        return ImportState((await self._sender.verify_results())[subject])
+
+    async def _close_import(self) -> None:
+        await self._sender.add_step(CloseImport("the database"))
+        await self._sender.verify_results()
+
+    async def _open_session(self, **parameters: str) -> SqlSession:
+        encoding = self._properties.client_encoding
+        session = await self._server.open_session(self._database, encoding, **parameters)
+        self._sessions.append(session)
+        self._fence = Fence(self._server, self._database, [own.pid for own in self._sessions])
+        await session.execute("SET lock_timeout = 0")  # The move's own timeouts apply.
+        return session
+
+    async def _start_stream(self, timeout_seconds: float) -> None:
+        self._stream = ChangeStream(self._server, await self._open_session(replication="database"))
+        await self._stream.try_start(timeout_seconds)
 
     def _choose_slot_timeout(self, size_bytes: int) -> float:
         """A slot waits for each DROP DATABASE, and a drain runs those most of the time."""
@@ -277,6 +306,12 @@ class Export:
             elif self._rounds.get_idle_seconds() < UNSTREAMED_RETRY_SECONDS:
                 return
         seconds = await self._repeat_rounds()
+        is_slow = seconds > min(MAX_SCANNED_ROUND_SECONDS, max_seconds)
+        if is_slow and not self._stream and self._move.strategy is Strategy.STREAM:
+            await self._start_stream(MIN_SLOT_WAIT_SECONDS)
+            self._rounds.stream = self._stream
+            await self._rounds.copy_changes()
+            seconds = await self._repeat_rounds()
         if self._stream and not self._stream.is_started:
             self._needs_stream = seconds > min(MAX_UNSTREAMED_ROUND_SECONDS, max_seconds)
         elif seconds > max_seconds:

@@ -153,6 +153,14 @@ class IndexCheck:
         self._stop_words: list[str] = []
         self.table_names: set[str] = set()
 
+    def list_unproven_tables(self) -> set[str]:
+        """Return the tables whose index entries can depend on settings or on other tables."""
+        return {
+            name
+            for name, indexes in self._indexes.items()
+            if any(index.oid not in self._proven_oids for index in indexes)
+        }
+
     async def read_indexes(self) -> None:
         """Run in the first snapshot."""
         session = self._session

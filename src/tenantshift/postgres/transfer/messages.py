@@ -1,5 +1,7 @@
 """Requests from the source's agent to the target's agent."""
 
+from enum import StrEnum
+
 from msgspec import Struct
 
 from tenantshift.postgres.schema.definition import SchemaDefinition
@@ -14,6 +16,17 @@ from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.types import CopyId, Footprint
 
 BATCH_WAIT_SECONDS = 1.0
+EQUAL_ROWS = "equal rows"
+UNUSABLE_ROWS = "unusable rows"
+"""Results of `CompareRows`. After the second, the table must be replaced."""
+
+
+class ImportState(StrEnum):
+    """What the earlier transfers of a move have left on its target."""
+
+    NEW = "new"  # nothing that can be continued
+    INTERRUPTED = "interrupted"  # the schema, and any part of a round
+    CLOSED = "closed"  # a complete and verified round
 
 
 class BaseStep(Struct, frozen=True, tag=True):
@@ -25,8 +38,16 @@ class BaseStep(Struct, frozen=True, tag=True):
     subject: str  # the object that an error message names
 
 
+class OpenImport(BaseStep, frozen=True):
+    """The first step of a transfer. Adds the `ImportState` to the reply."""
+
+
+class CloseImport(BaseStep, frozen=True):
+    """Ends a transfer after a round. The target then holds no session for the import."""
+
+
 class BeginImport(BaseStep, frozen=True):
-    """The first step. It runs while the source is still dumping the schema."""
+    """Follows `OpenImport`. It runs while the source is still dumping the schema."""
 
     properties: DatabaseProperties
     environment: DatabaseEnvironment
@@ -81,6 +102,31 @@ class FinishTable(TableStep, frozen=True):
 
     expected_digest: str
     is_parallel: bool = True
+
+
+class ListFilledTables(BaseStep, frozen=True):
+    """Adds a digit for each table to the reply: 1 if it has a page, and otherwise 0."""
+
+    table_names: list[str]
+
+
+class ScanRows(TableStep, frozen=True):
+    """Hashes each row with `seed`, for `CompareRows`."""
+
+    seed: int
+    is_reindexed: bool = False  # whether the round must build the expression indexes again
+    is_parallel: bool = True
+
+
+class CompareRows(TableStep, frozen=True):
+    """Has some of the source's `RowHashes`. Only a table's last step has `expected_digest`.
+
+    That step deletes the rows that the source lacks. It adds `EQUAL_ROWS`, `UNUSABLE_ROWS` or the
+    `encode_mask` of the source's rows that the target lacks to the reply.
+    """
+
+    hashes: bytes
+    expected_digest: str | None
 
 
 class LoadStatistics(BaseStep, frozen=True):
@@ -143,13 +189,18 @@ class BeginCutover(BaseStep, frozen=True):
 
 
 Step = (
-    BeginImport
+    OpenImport
+    | CloseImport
+    | BeginImport
     | CreateDatabase
     | ClearTable
     | DeleteRows
     | LoadRows
     | HashRows
     | FinishTable
+    | ListFilledTables
+    | ScanRows
+    | CompareRows
     | LoadStatistics
     | AnalyzeTables
     | Execute
@@ -167,7 +218,7 @@ class ApplyBatch(ServerRequest[list[str] | None], frozen=True):
     """Run `steps` exactly once, after the batch with the previous `sequence`.
 
     The reply is None if they are still running after `BATCH_WAIT_SECONDS`. Repeating the request
-    then waits again. An import accepts one `transfer_id` in its lifetime.
+    then waits again. A greater `transfer_id` ends the import's earlier transfers.
     """
 
     copy: CopyId

@@ -1,7 +1,8 @@
 """Advances the target from one snapshot of the source to the next, in rounds.
 
-The first round copies everything. Later rounds copy what changed: with a change stream, the rows
-that it names; without one, the rows with a new version. The last round runs under the freeze.
+A transfer's first round copies everything, or compares it with what an earlier transfer has left.
+Later rounds copy what changed: with a change stream, the rows that it names; without one, the rows
+with a new version. The last round runs under the freeze.
 """
 
 import asyncio
@@ -29,6 +30,7 @@ from tenantshift.postgres.transfer.index_check import IndexCheck
 from tenantshift.postgres.transfer.large_objects import LARGE_OBJECT_TABLES
 from tenantshift.postgres.transfer.messages import CheckUpgrade, Execute, FinishRound, ReportVersion
 from tenantshift.postgres.transfer.reader import SourceReader
+from tenantshift.postgres.transfer.reconciliation import TableReconciler
 from tenantshift.postgres.transfer.row_checks import RowChecks
 from tenantshift.postgres.transfer.row_versions import MAX_UNTRACKED_BYTES, RowVersionScanner
 from tenantshift.postgres.transfer.rows import RowCopier
@@ -38,13 +40,14 @@ from tenantshift.postgres.transfer.sequences import SequenceCopier
 from tenantshift.postgres.transfer.statistics import send_statistics
 from tenantshift.postgres.transfer.text_check import TextCheck
 from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.failpoints import reach_task_failpoint
 from tenantshift.protocol.types import Footprint
 
 _VERSION_SUBJECT = "the major version"
 
 
 class RoundCopier:
-    """After an error, the state of the target is unknown and the move must roll back.
+    """After an error, the state of the target is unknown and the transfer must end.
 
     `stream` can start between any two rounds. Until then, row versions identify the changes.
     """
@@ -60,9 +63,10 @@ class RoundCopier:
         self._session = session
         self._reader = reader
         self._schema = schema
-        self._stream = stream
+        self.stream = stream
         self._sender = sender
         self._rows = RowCopier(reader, sender)
+        self._reconciler = TableReconciler(reader, sender, self._rows)
         self._row_checks = RowChecks(session)
         self._scanner = RowVersionScanner(reader, self._measure_tables)
         self._sequences = SequenceCopier(session, reader, sender)
@@ -82,12 +86,18 @@ class RoundCopier:
         return asyncio.get_running_loop().time() - self._round_started_at - self.last_round_seconds
 
     async def copy_everything(
-        self, footprint: Footprint, original_name: str | None, settings: OwnerSettings
+        self,
+        footprint: Footprint,
+        original_name: str | None,
+        settings: OwnerSettings,
+        is_resumed: bool,
+        is_only_round: bool,
     ) -> None:
+        """With `is_only_round`, omit what the transfer that cuts over would have to repeat."""
         self._versions_hash = await self._begin_round()
         await self._reader.check_relations_unchanged()
-        if self._stream:
-            await self._stream.check_schema_names(self._session)
+        if self.stream:
+            await self.stream.check_schema_names(self._session)
         snapshot = await self._session.fetch_value("SELECT pg_export_snapshot()")
         self._schema.start_copy(snapshot, footprint, original_name)
         await self._session.execute("SAVEPOINT catalogs")  # Listing partitions locks them.
@@ -95,25 +105,34 @@ class RoundCopier:
         await self._session.execute("ROLLBACK TO catalogs", "RELEASE catalogs")
         self._versions = await read_table_versions(self._session)
         tables = await self._measure_tables(self._tables)
-        await self._rows.fill_tables(tables)
+        await self._sequences.read_initial_states()
+        index_check = IndexCheck(self._session, self._reader, settings)
+        if is_resumed:
+            await index_check.read_indexes()
+            await self._sequences.read_target_states()
+            await self._reconciler.reconcile_tables(tables, index_check.list_unproven_tables())
+        else:
+            await self._rows.fill_tables(tables)
         if assignment := await build_type_oid_assignment(self._session):
             await self._sender.add_step(Execute("the OIDs of row types", assignment))
             # Only a text form can depend on the OID of a type.
             names = self._add_routed_siblings([t.name for t in tables if not t.is_binary])
             await self._rows.verify_tables(self._session, [t for t in tables if t.name in names])
         await send_statistics(self._session, self._sender, tables)
+        states = await self._reader.evaluate_queries(self._sequences.state_queries)
+        await self._sequences.send_changes(states)
         await self._sender.flush()
-        index_check = IndexCheck(self._session, self._reader, settings)
-        await index_check.read_indexes()
+        if is_only_round:
+            await self._finish_round()
+            return
+        if not is_resumed:
+            await index_check.read_indexes()
         self._row_checks.add_check(index_check)
         await self._row_checks.check_whole_tables()
-        is_streaming = self._stream and self._stream.is_started
+        is_streaming = self.stream and self.stream.is_started
         await self._scanner.record_tables(
             [t for t in tables if not (is_streaming and t.is_streamed)]
         )
-        await self._sequences.read_initial_states()
-        states = await self._reader.evaluate_queries(self._sequences.state_queries)
-        await self._sequences.send_changes(states)
         await self._sender.add_step(ReportVersion(_VERSION_SUBJECT))
         self._sender.expect_result(_VERSION_SUBJECT, None)
         target_version = int((await self._finish_round())[_VERSION_SUBJECT])
@@ -170,14 +189,15 @@ class RoundCopier:
     async def _begin_round(self) -> bytes:
         """Take the round's snapshot, and return the hash of the tables' versions."""
         self._round_started_at = asyncio.get_running_loop().time()
-        if self._stream and self._stream.is_started:
-            return await self._stream.begin_snapshot(self._session, VERSIONS_HASH_QUERY)
+        if self.stream and self.stream.is_started:
+            return await self.stream.begin_snapshot(self._session, VERSIONS_HASH_QUERY)
         statement = format_copy_out(VERSIONS_HASH_QUERY)
         ((versions_hash,),) = await fetch_fields(self._session, BEGIN_SNAPSHOT, statement)
         return versions_hash
 
     async def _finish_round(self) -> dict[str, str]:
         """Return the target's results that had no expected value, by subject."""
+        await reach_task_failpoint("postgres.before_round_end")
         await self._sender.add_step(FinishRound("the indexes and constraints"))
         results, _ = await gather_pair(
             self._sender.verify_results(), self._session.execute("COMMIT")
@@ -197,7 +217,7 @@ class RoundCopier:
     async def _find_changes(self, versions_hash: bytes) -> ChangeSet:
         """Also send the sequences, while the stream's changes are on their way."""
         rewritten_names = await self._find_rewritten_tables(versions_hash)
-        stream = self._stream if self._stream and self._stream.covers_previous_snapshot else None
+        stream = self.stream if self.stream and self.stream.covers_previous_snapshot else None
         scanned = [t for t in self._tables.values() if not (stream and t.is_logged)]
         hashed = [table for table in scanned if table.name not in rewritten_names]
         hashing = self._scanner.hash_versions(hashed, self._sequences.state_queries)

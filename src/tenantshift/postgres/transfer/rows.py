@@ -33,7 +33,7 @@ def _group_by_target(tables: Iterable[SqlTable]) -> Iterable[list[SqlTable]]:
     return groups.values()
 
 
-def _describe_table(table: SqlTable) -> str:
+def describe_table(table: SqlTable) -> str:
     """The OID of a dropped object travels as a number, which can name an object of the target."""
     if names := " or ".join(c.name for c in table.columns if _OID_TYPE.fullmatch(c.type_name)):
         return f"{table.target_name} (whose column {names} may have the OID of a dropped object)"
@@ -86,8 +86,8 @@ class RowCopier:
             digest = RowDigest()
             for table in group:
                 chunks = self._reader.read_table(table)
-                digest = digest.combine(await self._send_rows(table, chunks, is_parallel=True))
-            step = FinishTable(_describe_table(table), table, str(digest))
+                digest = digest.combine(await self.send_rows(table, chunks, is_parallel=True))
+            step = FinishTable(describe_table(table), table, str(digest))
             if table.size.size_bytes > MAX_EARLY_BYTES:
                 await self._sender.add_step(step)
             else:  # It would have to wait until the schema is confirmed.
@@ -135,7 +135,7 @@ class RowCopier:
     ) -> bool:
         """Return whether the source found as many rows as it was given."""
         chunks = self._read_new_rows(table, locator_kinds[table.name], rows.locators)
-        digest = await self._send_rows(table, chunks, is_hashed=not table.key)
+        digest = await self.send_rows(table, chunks, is_hashed=not table.key)
         if digest.row_count != len(rows.locators):
             return False
         if table.key:
@@ -154,7 +154,7 @@ class RowCopier:
         types = [column.transfer_type for column in table.columns]
         return self._reader.read_query(table.name, row_queries.build_values(types, locators), types)
 
-    async def _send_rows(
+    async def send_rows(
         self,
         table: SqlTable,
         chunks: AsyncIterator[RowChunk],
@@ -175,7 +175,7 @@ class RowCopier:
 
         async for chunk in chunks:
             digest = digest.combine(chunk.digest)
-            buffered.append(chunk)
+            buffered.append(RowChunk(chunk.data, chunk.digest))
             if sum(len(chunk.data) for chunk in buffered) > BATCH_BYTES:
                 await send_buffered()
         await send_buffered()

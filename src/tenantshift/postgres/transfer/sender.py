@@ -17,6 +17,7 @@ from tenantshift.postgres.transfer.messages import (
 )
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.failpoints import reach_task_failpoint
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import MoveParameters
@@ -158,8 +159,10 @@ class StepSender:
         async def send_request() -> list[str] | None:
             return await self._client.call(self._move.target, request, REPLY_TIMEOUT_SECONDS)
 
+        await reach_task_failpoint("postgres.before_batch")
         while (results := await retry_transient_errors(send_request)) is None:
             request = replace(request, steps=[])
             self._report_progress(0)
         self._results += results
         self._report_progress(size_bytes)
+        await reach_task_failpoint("postgres.after_batch")

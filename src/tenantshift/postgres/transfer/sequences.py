@@ -22,6 +22,15 @@ def _build_state_query(source: str) -> str:
     return f"SELECT pg_catalog.format('%s, %L', last_value, is_called) FROM {source}"
 
 
+def _build_states_query(names: list[str]) -> str:
+    reads = ", ".join(f"({_build_state_query(name)})" for name in names)
+    return f"SELECT array_to_string(ARRAY[{reads}], ';')"
+
+
+def _describe_sequences(names: list[str]) -> str:
+    return f"one of the sequences {names[0]} to {names[-1]}"
+
+
 class SequenceCopier:
     def __init__(self, session: SqlSession, reader: SourceReader, sender: StepSender) -> None:
         self._session = session
@@ -37,6 +46,19 @@ class SequenceCopier:
             {name: _build_state_query(source) for name, source in sources.items()}, "text"
         )
 
+    async def read_target_states(self) -> None:
+        """Replace the initial states, because an earlier transfer has changed them."""
+        all_names, batches = list(self._target_states), {}
+        for start in range(0, len(all_names), RELATION_BATCH_SIZE):
+            names = all_names[start : start + RELATION_BATCH_SIZE]
+            subject = _describe_sequences(names)
+            batches[subject] = names
+            await self._sender.add_step(Evaluate(subject, _build_states_query(names)))
+            self._sender.expect_result(subject, None)
+        results = await self._sender.verify_results() if batches else {}
+        for subject, names in batches.items():
+            self._target_states.update(zip(names, results[subject].split(";"), strict=True))
+
     async def send_changes(self, values: Mapping[str, bytes]) -> None:
         """`values` has the results of `state_queries`."""
         known = self._target_states
@@ -45,9 +67,8 @@ class SequenceCopier:
         known.update(states)
         for start in range(0, len(changed), RELATION_BATCH_SIZE):
             names = changed[start : start + RELATION_BATCH_SIZE]
-            subject = f"one of the sequences {names[0]} to {names[-1]}"
+            subject = _describe_sequences(names)
             calls = ", ".join(f"setval({quote_literal(name)}, {states[name]})" for name in names)
-            reads = ", ".join(f"({_build_state_query(name)})" for name in names)
-            query = f"SELECT array_to_string(ARRAY[{reads}], ';') FROM (SELECT {calls}) calls"
+            query = f"{_build_states_query(names)} FROM (SELECT {calls}) calls"
             await self._sender.add_step(Evaluate(subject, query))
             self._sender.expect_result(subject, ";".join(states[name] for name in names))

@@ -19,10 +19,15 @@ from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import row_queries, unchecked_input
-from tenantshift.postgres.transfer.adjustments import AdjustedRelation, Adjustment, read_adjustments
+from tenantshift.postgres.transfer.adjustments import (
+    AdjustedRelation,
+    Adjustment,
+    build_undo_statements,
+    read_adjustments,
+)
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.large_objects import LARGE_OBJECT_TABLES
-from tenantshift.postgres.transfer.messages import LoadStatistics
+from tenantshift.postgres.transfer.messages import ImportState, LoadStatistics
 from tenantshift.postgres.transfer.statistics import load_statistics
 
 MIN_REINDEXED_BYTES = 16 << 20
@@ -67,6 +72,11 @@ def build_row_copy(table: SqlTable, condition: str) -> str:
     return binary_copy.format_copy_out(query)
 
 
+def build_table_scan(table: SqlTable) -> str:
+    statement = None if table.routing_parent else row_queries.build_table_copy(table)
+    return statement or build_row_copy(table, ALL_ROWS)
+
+
 def _build_view_statement(view: SqlTable) -> str:
     """The lock excludes an autovacuum that takes the view for a table, and clears its rule."""
     return (
@@ -89,6 +99,7 @@ class TargetWriter:
         admin_session: SqlSession,
         worker_session: SqlSession,
         pacer: ImportPacer,
+        state: ImportState,
     ) -> None:
         self._server = server
         self._database = database
@@ -99,7 +110,12 @@ class TargetWriter:
         self._settings: dict[str, str] | None = None
         self._shared_adjustments: list[Adjustment] = []
         self._relations: dict[str, list[AdjustedRelation]] = defaultdict(list)  # with partitions
-        self.is_first_round = True
+        self.is_first_round = state is ImportState.NEW
+        """Whether the tables were empty when the round began."""
+        self._follows_interruption = state is ImportState.INTERRUPTED
+        self._builder.has_suspended_indexes = self._follows_interruption
+        self.undo_statements: list[str] | None = None
+        """They reverse the catalog changes of any unfinished round. None if that is impossible."""
         self._reset_round()
 
     def _reset_round(self) -> None:
@@ -115,6 +131,14 @@ class TargetWriter:
         for relation in relations:
             for name in (relation.name, *relation.ancestors):
                 self._relations[_add_quotes(name)].append(relation)
+        await self.read_undo_statements()
+
+    async def read_undo_statements(self) -> None:
+        """Call between two rounds."""
+        relations = {r.oid: r for items in self._relations.values() for r in items}.values()
+        self.undo_statements = await build_undo_statements(
+            self._admin, self._shared_adjustments, relations
+        )
 
     def _get_relations(self, name: str) -> list[AdjustedRelation]:
         return self._relations.get(_add_quotes(name), [])
@@ -140,10 +164,17 @@ class TargetWriter:
         if texts := list(statements):
             await self._admin.execute(*texts)
 
-    async def _suspend_indexes(self, tables: Collection[SqlTable]) -> None:
+    async def prepare_scan(self, table: SqlTable, is_reindexed: bool) -> None:
+        """An interrupted round may have stored rows without their computed index entries."""
+        if is_reindexed or (self._follows_interruption and self._list_computed_relations(table)):
+            await self._suspend_indexes([table], keeps_rows=True)
+
+    async def _suspend_indexes(
+        self, tables: Collection[SqlTable], keeps_rows: bool = False
+    ) -> None:
         tables = [table for table in tables if table.target_name not in self._reloaded_names]
         self._reloaded_names.update(table.target_name for table in tables)
-        large_names = [table.name for table in tables if self._is_reindexed(table)]
+        large_names = [] if keeps_rows else [t.name for t in tables if self._is_reindexed(t)]
         relations = [relation for t in tables for relation in self._get_relations(t.target_name)]
         if names := [r.name for r in relations if r.has_deferred_index] + large_names:
             await self._builder.suspend_indexes(self._admin, names, large_names)
@@ -229,9 +260,7 @@ class TargetWriter:
         return positions
 
     async def hash_table(self, session: SqlSession, table: SqlTable) -> str:
-        statement = None if table.routing_parent else row_queries.build_table_copy(table)
-        statement = statement or build_row_copy(table, ALL_ROWS)
-        return str(await binary_copy.hash_copy(session, statement))
+        return str(await binary_copy.hash_copy(session, build_table_scan(table)))
 
     async def list_index_builds(self, table: SqlTable) -> list[str]:
         """Return the statements that can run as soon as all of `table` is loaded."""
@@ -271,7 +300,7 @@ class TargetWriter:
         loans = {n: {r.oid: r.role for r in self._get_relations(n) if r.is_lent} for n in names}
         await self._builder.build_indexes(self._admin, build_sessions, self.unanalyzed_names, loans)
         await self._execute(adjustment.reverse_statement for adjustment in role_adjustments)
-        self.is_first_round = False
+        self.is_first_round = self._follows_interruption = False
         self._reset_round()
 
     async def _evaluate_expressions(self, table: SqlTable, relation: AdjustedRelation) -> None:

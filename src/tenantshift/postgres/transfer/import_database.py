@@ -1,0 +1,321 @@
+"""Creates an import's database, or opens the one that an earlier transfer has left."""
+
+import contextlib
+import hashlib
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+
+import msgspec
+import structlog
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tenantshift.concurrency.tasks import gather_all
+from tenantshift.postgres.fencing.write_fence import Fence
+from tenantshift.postgres.lifecycle.import_checkpoints import ImportCheckpoints
+from tenantshift.postgres.lifecycle.usage import UsageTracker
+from tenantshift.postgres.schema.definition import SchemaDefinition
+from tenantshift.postgres.schema.environment import CollationCheck, check_environment
+from tenantshift.postgres.schema.index_builds import IndexBuilder
+from tenantshift.postgres.schema.libraries import check_preloaded_libraries
+from tenantshift.postgres.schema.properties import apply_properties, reset_properties
+from tenantshift.postgres.schema.relation_oids import read_relation_oids, store_former_oids
+from tenantshift.postgres.schema.restore import PACED_SERVER_SESSION_COUNT, verify_schema
+from tenantshift.postgres.schema.roles import DatabaseRoles
+from tenantshift.postgres.schema.schema_roles import resolve_roles
+from tenantshift.postgres.schema.tablespaces import provide_tablespace
+from tenantshift.postgres.schema.type_renumbering import renumber_types
+from tenantshift.postgres.sql.quoting import quote_identifier
+from tenantshift.postgres.sql.server import APPLICATION_NAME, PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.postgres.state.names import DatabaseNames, format_database_name
+from tenantshift.postgres.transfer.checkpoints import ImportCheckpointer
+from tenantshift.postgres.transfer.import_pacer import ImportPacer
+from tenantshift.postgres.transfer.messages import BeginImport, ImportState
+from tenantshift.postgres.transfer.templates import TemplateCache
+from tenantshift.postgres.transfer.vacuum_counters import reset_vacuum_counters
+from tenantshift.postgres.transfer.writer import TargetWriter
+from tenantshift.postgres.upgrades.comparison import UpgradePlan, apply_upgrade
+from tenantshift.protocol.errors import RefusedError, TransferInterruptedError
+from tenantshift.protocol.types import CopyId, Footprint
+
+MAX_SESSION_COUNT = 8
+"""Storing and indexing rows costs about eight times as much as reading them."""
+SHARED_SESSION_COUNT = 24
+MIN_SESSION_SHARE = 3
+BYTES_PER_SESSION = 50 << 20
+"""Each session must fill its own catalog caches, and they compete for the same index pages."""
+
+_SESSION_SETUP = (
+    "SET lock_timeout = 0",  # These sessions wait for each other's loads and index builds.
+    "SET session_replication_role = replica",
+    "SET constraint_exclusion = off",
+    # Before 15.11, 16.7 and 17.3, a worker cannot join a database that accepts no connections.
+    "SET max_parallel_workers = 0",
+    "SET deadlock_timeout = '20ms'",  # Then a statement cancels an autovacuum that blocks it.
+)
+_OID_QUERY = "SELECT oid::int8 FROM pg_database WHERE datname = %s"
+# A backend does not notice its closed connection while it runs a statement.
+_STOP_CREATION_QUERY = f"""
+SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_get_activity(NULL)
+WHERE starts_with(application_name, '{APPLICATION_NAME}') AND state = 'active'
+    AND starts_with(query, %s)
+"""
+
+logger = structlog.get_logger()
+
+
+@dataclass(frozen=True)
+class ImportContext:
+    server: PostgresServer
+    names: DatabaseNames
+    usage: UsageTracker
+    templates: TemplateCache
+    provide_roles: Callable[[CopyId, DatabaseRoles], Awaitable[None]]
+    extend_reservation: Callable[[CopyId, Footprint], Awaitable[None]]
+    pacer: ImportPacer
+    checkpointer: ImportCheckpointer
+    loading_copies: set[CopyId] = field(default_factory=set)  # these share `SHARED_SESSION_COUNT`
+    unloaded_copies: set[CopyId] = field(default_factory=set)  # also those that have not begun
+
+
+class _ImportCheckpoint(Struct, frozen=True):
+    """Describes a database that has a confirmed schema. It says nothing about the rows."""
+
+    identity: bytes  # from `_compute_identity`
+    fingerprint: str  # of the schema
+    changed_characters: bytes  # the digest of the `CollationCheck` that the rows have passed
+    upgrade_statements: list[str] = []  # those that have changed the schema since
+    undo_statements: list[str] | None = None  # reverse any adjustments; None for a closed import
+
+
+def build_interruption_error(copy: CopyId) -> TransferInterruptedError:
+    return TransferInterruptedError(
+        f"an agent or server restarted during the transfer of copy {copy}"
+    )
+
+
+class ImportDatabase:
+    """The first of `sessions` runs no tenant code. `writer` exists while `is_open` is true."""
+
+    def __init__(self, context: ImportContext, copy: CopyId, transfer_id: bytes) -> None:
+        self._context = context
+        self._server = context.server
+        self._copy = copy
+        self._transfer_id = transfer_id
+        self._checkpoints = ImportCheckpoints(context.server)
+        self._checkpoint: _ImportCheckpoint | None = None
+        self._predicted_template: str | None = None
+        self.name = format_database_name(copy)
+        self.sessions: list[SqlSession] = []
+        self.state = ImportState.NEW
+        """In which this transfer has found the database."""
+
+    @property
+    def is_open(self) -> bool:
+        return bool(self.sessions)
+
+    def close_sessions(self, kept_count: int = 0) -> None:
+        self._context.loading_copies.discard(self._copy)
+        while len(self.sessions) > kept_count:
+            self.sessions.pop().close()
+
+    async def claim_import(self) -> None:
+        """Exclude the earlier transfers, and set `state`."""
+        data = await self._checkpoints.claim_import(self._copy, self._transfer_id)
+        if data is None:
+            raise build_interruption_error(self._copy)
+        with contextlib.suppress(msgspec.DecodeError):  # It is empty, or from another release.
+            self._checkpoint = checkpoint = msgspec.msgpack.decode(data, type=_ImportCheckpoint)
+            is_closed = checkpoint.undo_statements is None
+            self.state = ImportState.CLOSED if is_closed else ImportState.INTERRUPTED
+
+    async def begin_import(self, step: BeginImport) -> None:
+        """Open an earlier transfer's database, or else a copy of the predicted template."""
+        context, roles = self._context, step.roles.roles
+        context.pacer.start_probing()
+        await context.extend_reservation(self._copy, step.footprint)
+        await check_preloaded_libraries(self._server, step.properties.collect_settings(roles))
+        self._defaults = await check_environment(self._server, step.environment)
+        await context.provide_roles(self._copy, step.roles)
+        for tablespace in step.tablespaces:
+            await provide_tablespace(self._server, tablespace, [role.name for role in roles])
+        if step.original_name is not None:
+            await context.names.store_original_name(self._copy, step.original_name)
+        self._first_step = step
+        self._roles = await resolve_roles(self._server, step.schema_role_names)
+        if self._checkpoint and await self._reopen_database(self._checkpoint):
+            return
+        await self._drop_database()
+        self._predicted_template = await context.templates.copy_predicted_template(
+            self.name, step, self._roles
+        )
+        if self._predicted_template:
+            await self._open_new_database()
+
+    async def confirm_schema(self, schema: SchemaDefinition, has_failed_load: bool) -> bool:
+        """Return False if the database had to be created now, and therefore has no rows."""
+        context, step = self._context, self._first_step
+        self._schema = schema
+        if self._checkpoint:
+            is_kept = self._checkpoint.fingerprint == schema.fingerprint and (
+                await read_relation_oids(self.sessions[0])
+            ).isdisjoint(step.former_oids)
+        else:
+            predicted = self._predicted_template
+            is_kept = bool(predicted and context.templates.check_prediction(predicted, schema))
+        if has_failed_load or not is_kept:
+            await self._drop_database()
+            await context.templates.create_database(self.name, step, self._roles, schema)
+            await self._open_new_database()
+        await store_former_oids(self._server, self.name, step.former_oids)
+        self.collations.check_ascii()
+        if not self._checkpoint:
+            context.checkpointer.add_files(step.footprint.file_count)
+            identity = await self._compute_identity()
+            self._checkpoint = _ImportCheckpoint(
+                identity, schema.fingerprint, self.collations.digest
+            )
+        await self._store_checkpoint(is_closed=False)
+        return is_kept and not has_failed_load
+
+    async def finish_first_round(self) -> None:
+        """Verify the schema, and extend the reservation to what the import uses."""
+        assert self._checkpoint is not None
+        checks = [self._extend_reservation()]
+        if self.state is not ImportState.CLOSED:
+            await reset_vacuum_counters(self.sessions)
+            if not self._checkpoint.upgrade_statements:
+                checks.append(verify_schema(self.sessions[0], self._schema, self._roles))
+        self.close_sessions(kept_count=2)
+        async with self._context.pacer.admit_statement():
+            await gather_all(checks)
+
+    async def apply_upgrade(self, plan: UpgradePlan) -> None:
+        """Every transfer repeats the plan's checks. Its statements run only once."""
+        assert self._checkpoint is not None
+        applied, (admin_session, worker_session) = (
+            self._checkpoint.upgrade_statements,
+            self.sessions,
+        )
+        if plan.statements == applied:
+            plan = replace(plan, statements=[])
+        else:
+            await self._write_checkpoint(b"")
+            if applied:
+                raise TransferInterruptedError("the statements of the upgrade have changed")
+        await apply_upgrade(self._server, admin_session, worker_session, plan)
+        if plan.statements:
+            self._checkpoint = replace(self._checkpoint, upgrade_statements=plan.statements)
+            await self.writer.read_undo_statements()
+            await self._store_checkpoint(is_closed=False)
+
+    async def close_import(self) -> None:
+        """Call between two rounds. The next transfer then has nothing to undo."""
+        await self._store_checkpoint(is_closed=True)
+        self.close_sessions()
+
+    async def _store_checkpoint(self, is_closed: bool) -> None:
+        assert self._checkpoint is not None
+        statements = None if is_closed else self.writer.undo_statements
+        data = msgspec.msgpack.encode(replace(self._checkpoint, undo_statements=statements))
+        await self._write_checkpoint(data if is_closed or statements is not None else b"")
+
+    async def _write_checkpoint(self, data: bytes) -> None:
+        if not await self._checkpoints.store_checkpoint(self._copy, self._transfer_id, data):
+            raise build_interruption_error(self._copy)
+
+    async def _compute_identity(self) -> bytes:
+        """Return a hash of what the stored rows and indexes depend on, apart from the schema."""
+        step, environment = self._first_step, self._first_step.environment
+        inputs = (
+            await self._server.fetch_column(_OID_QUERY, self.name),
+            self._server.major_version,
+            self._roles,
+            step.type_oids,
+            environment.major_version,
+            environment.file_hashes,
+            environment.zone_hashes,
+            environment.collation_probes,
+        )
+        return hashlib.sha256(msgspec.msgpack.encode(inputs, order="deterministic")).digest()
+
+    async def _extend_reservation(self) -> None:
+        footprint = await self._context.usage.measure_database(self.name)
+        await self._context.extend_reservation(self._copy, footprint)
+
+    async def _drop_database(self) -> None:
+        self.close_sessions()
+        if self._checkpoint:
+            logger.info("import_started_over", copy=str(self._copy))
+            await self._write_checkpoint(b"")
+        self._checkpoint, self.state = None, ImportState.NEW
+        creation = f"CREATE DATABASE {quote_identifier(self.name)} "
+        await self._server.fetch_rows(_STOP_CREATION_QUERY, creation)
+        if await self._server.fetch_rows(_OID_QUERY, self.name):
+            await self._context.usage.drop_database(self.name)
+
+    async def _reopen_database(self, checkpoint: _ImportCheckpoint) -> bool:
+        """Return False if the database cannot be continued."""
+        if checkpoint.identity != await self._compute_identity():
+            return False
+        try:
+            await reset_properties(self._server, self.name)
+            await self._open_sessions()
+            if checkpoint.undo_statements:
+                await self.sessions[0].execute(*checkpoint.undo_statements)
+        except RefusedError as error:  # A new database reports a lasting cause again.
+            logger.warning("import_not_reopened", copy=str(self._copy), error=str(error))
+            return False
+        await self._create_writer()
+        return checkpoint.changed_characters == self.collations.digest
+
+    async def _open_new_database(self) -> None:
+        await self._renumber_types()
+        await self._open_sessions()
+        await self._create_writer()
+
+    async def _renumber_types(self) -> None:
+        server, step = self._server, self._first_step
+        if step.type_oids is None:
+            return
+        async with self._context.pacer.admit_statement():
+            session = await server.open_session(self.name, step.properties.client_encoding)
+            with contextlib.closing(session):
+                await session.execute(*_SESSION_SETUP)
+                await renumber_types(session, IndexBuilder(server, self.name), step.type_oids)
+
+    def _choose_loading_session_count(self) -> int:
+        context = self._context
+        if self.state is ImportState.CLOSED:  # Two loads into one table could both alter it.
+            return 1
+        context.loading_copies.add(self._copy)
+        fair_count = max(MIN_SESSION_SHARE, SHARED_SESSION_COUNT // len(context.loading_copies))
+        if context.usage.has_traffic():
+            fair_count = max(1, PACED_SERVER_SESSION_COUNT // len(context.loading_copies))
+        useful_count = 1 + self._first_step.footprint.size_bytes // BYTES_PER_SESSION
+        return min(fair_count, useful_count, MAX_SESSION_COUNT)
+
+    async def _open_sessions(self) -> None:
+        """Then give the database its properties, which also blocks other sessions."""
+        server, step = self._server, self._first_step
+        properties = step.properties
+
+        async def open_session() -> None:
+            session = await server.open_session(self.name, properties.client_encoding)
+            self.sessions.append(session)
+            await session.execute(*_SESSION_SETUP)
+
+        await gather_all(open_session() for _ in range(self._choose_loading_session_count() + 1))
+        await apply_properties(server, self.name, properties, self._defaults)
+        self.collations = await CollationCheck.create(
+            server, self.sessions[0], step.environment, properties.client_encoding
+        )
+        await Fence(server, self.name, [own.pid for own in self.sessions]).terminate_sessions()
+
+    async def _create_writer(self) -> None:
+        admin_session, worker_session = self.sessions[:2]
+        self.writer = TargetWriter(
+            self._server, self.name, admin_session, worker_session, self._context.pacer, self.state
+        )
+        await self.writer.read_catalogs()

@@ -1,0 +1,71 @@
+"""The target's side of `TableReconciler`."""
+
+import asyncio
+from contextlib import closing
+
+from tenantshift.postgres.schema.tables import SqlTable, read_table_sizes
+from tenantshift.postgres.sql.binary_copy import fetch_fields, format_copy_out, read_chunks
+from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.postgres.transfer import messages, row_queries
+from tenantshift.postgres.transfer.import_pacer import ImportPacer
+from tenantshift.postgres.transfer.row_hashes import (
+    RowHashes,
+    RowMask,
+    encode_mask,
+    find_unmatched_rows,
+    locate_rows,
+)
+from tenantshift.postgres.transfer.writer import build_deletion, build_table_scan
+
+MAX_RESULT_BYTES = 8 << 20
+
+
+class RowComparer:
+    """The tables must have been prepared by `TargetWriter.prepare_tables`."""
+
+    def __init__(self, pacer: ImportPacer) -> None:
+        self._pacer = pacer
+        self._own_hashes: dict[str, RowHashes] = {}  # by table
+        self._source_hashes: RowHashes | None = None  # of the table that is being compared
+
+    def close(self) -> None:
+        for hashes in filter(None, (*self._own_hashes.values(), self._source_hashes)):
+            hashes.close()
+        self._own_hashes, self._source_hashes = {}, None
+
+    async def scan_rows(self, session: SqlSession, step: messages.ScanRows) -> None:
+        hashes = self._own_hashes[step.table.name] = RowHashes(step.seed)
+        await hashes.add_chunks(read_chunks(session, build_table_scan(step.table)))
+
+    async def compare_rows(self, session: SqlSession, step: messages.CompareRows) -> str | None:
+        own = self._own_hashes[step.table.name]
+        source = self._source_hashes = self._source_hashes or RowHashes(own.seed)
+        source.add_bytes(step.hashes)
+        if step.expected_digest is None:
+            return None
+        self._source_hashes = None
+        with closing(source), closing(self._own_hashes.pop(step.table.name)):
+            if str(own.digest) == step.expected_digest:
+                return messages.EQUAL_ROWS
+            arrays = source.get_array(), own.get_array()
+            missing, surplus = await asyncio.to_thread(find_unmatched_rows, *arrays)
+        result = await asyncio.to_thread(encode_mask, missing)
+        # Deleting most of the rows takes longer than loading the others again.
+        if 2 * surplus.sum() > len(surplus) or len(result) > MAX_RESULT_BYTES:
+            return messages.UNUSABLE_ROWS
+        await self._delete_rows(session, step.table, surplus)
+        return result
+
+    async def _delete_rows(self, session: SqlSession, table: SqlTable, mask: RowMask) -> None:
+        async def read_positions(pages: range) -> bytes:
+            query = row_queries.build_position_scan(f"ONLY {table.name}", pages)
+            ((positions,),) = await fetch_fields(session, format_copy_out(query))
+            return positions
+
+        if not mask.any():
+            return
+        size = (await read_table_sizes(session, [table.name]))[table.name]
+        async for positions in locate_rows(mask, size.page_count, read_positions):
+            deletion = build_deletion(table, row_queries.build_position_condition(positions))
+            async with self._pacer.admit_statement():
+                await fetch_fields(session, deletion)
