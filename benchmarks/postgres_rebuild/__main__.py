@@ -1,6 +1,6 @@
-"""Times a rebuild of PostgreSQL servers from version 15 to 17, under skewed SQL traffic.
+"""Times a rebuild of PostgreSQL servers from version 15 to 18, under skewed SQL traffic.
 
-With --plan, a script around `pg_dump | pg_restore` repeats the moves of an earlier run instead.
+With --script or --plan, a script around `pg_dump | pg_restore` moves the tenants instead.
 benchmarks/README.md has the method.
 """
 
@@ -9,7 +9,9 @@ import contextlib
 import math
 import shutil
 import signal
+import subprocess
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -17,12 +19,16 @@ import msgspec
 
 from benchmarks.postgres_rebuild import peer
 from benchmarks.postgres_rebuild.measurement import PostgresMeasurement
+from benchmarks.postgres_rebuild.report import format_report
+from benchmarks.postgres_rebuild.resources import Machine, sample_machines
 from benchmarks.postgres_rebuild.servers import ServerDirectory
 from benchmarks.rebuild import remote_fleet
 from benchmarks.rebuild.local_fleet import run_local_fleet
 from benchmarks.rebuild.options import build_parser, parse_options
 
 OLD_VERSION = 15
+MACHINE_PORT_OFFSET = 3
+"""Below --status-port. The script uses the two ports between."""
 
 
 def build_postgres_parser() -> argparse.ArgumentParser:
@@ -30,15 +36,18 @@ def build_postgres_parser() -> argparse.ArgumentParser:
     parser.description = __doc__
     parser.set_defaults(
         driver="postgres",
-        server_count=6,
+        server_count=3,
         replica_count=2,
-        tenants_per_server=12,
+        tenants_per_server=48,
         requests_per_second=600,
         idle_seconds=20,
         probed_move_count=1,  # A probe raises the load that the planner sees.
         scale=0.001,  # It applies only to the roofline.
     )
     add = parser.add_argument_group("PostgreSQL").add_argument
+    add("--spare-count", type=int, default=1, help="further servers, empty and on the new version")
+    add("--new-version", type=int, default=18, help="of PostgreSQL")
+    add("--differing-schemas", action="store_true", help="vary each tenant's tables and columns")
     add("--schema-file", type=Path, help="SQL of an application, instead of the 600 tables")
     add(
         "--erasing-hook",
@@ -46,8 +55,11 @@ def build_postgres_parser() -> argparse.ArgumentParser:
         default=True,
         help="list the hook in `erasing_hooks`, which version 0.1.0 lacks",
     )
-    add("--sample-waits", action="store_true", help="record wait events, standby lag and pressure")
-    add("--plan", type=Path, help="the result.json of a run with the same options, for the peer")
+    add("--wait-sample-seconds", type=float, default=0.2, help="between samples of wait events")
+    add("--floor-cpu-seconds", type=float, default=2.1, help="least CPU time of a move")
+    add("--floor-replay-seconds", type=float, default=0.43, help="the part of it that is replay")
+    add("--script", choices=["plain", "tuned"], help="time this script instead of tenantshift")
+    add("--plan", type=Path, help="the plain script repeats the moves of this result.json")
     add("--peer-concurrency", type=int, default=8, help="databases into each target")
     add("--peer-bytes-per-second", type=float, default=math.inf, help="of each pipeline")
     add(
@@ -59,12 +71,34 @@ def build_postgres_parser() -> argparse.ArgumentParser:
     return parser
 
 
+def parse_postgres_options() -> argparse.Namespace:
+    parser = build_postgres_parser()
+    options = parse_options(parser=parser)
+    if options.plan and options.script == "tuned":
+        parser.error("--script=tuned needs empty targets, so it cannot follow a --plan")
+    if options.script and not options.plan and not options.spare_count:
+        parser.error("--script needs a --plan, or a --spare-count of at least 1")
+    options.script = "plain" if options.plan else options.script
+    options.loaded_servers = options.servers
+    options.spare_servers = [f"spare-{index}" for index in range(options.spare_count)]
+    options.servers = options.loaded_servers + options.spare_servers
+    options.server_count = len(options.servers)
+    options.executable = options.executable.absolute()
+    return options
+
+
+def has_gateway(options: argparse.Namespace) -> bool:
+    """Older commits use PgBouncer, which pools by transaction, and refuse a `[gateway]` table."""
+    program = [options.executable.with_name("python"), "-c", "import tenantshift.gateway.settings"]
+    return subprocess.run(program, capture_output=True).returncode == 0
+
+
 def create_fleet(options: argparse.Namespace) -> dict[str, Any]:
     hook = [
         str(options.executable),
         "server",
         "reinstall",
-        f"--postgres-version={peer.NEW_VERSION}",
+        f"--postgres-version={options.new_version}",
     ]
     defaults = {
         "driver": "postgres",
@@ -72,37 +106,61 @@ def create_fleet(options: argparse.Namespace) -> dict[str, Any]:
         "postgres_version": OLD_VERSION,
     }
     fleet = {
-        "servers": [{"name": name} for name in options.servers],
+        "servers": [
+            *({"name": name} for name in options.loaded_servers),
+            *({"name": n, "postgres_version": options.new_version} for n in options.spare_servers),
+        ],
         "hooks": {"upgrade": hook},
         **({"erasing_hooks": ["upgrade"]} if options.erasing_hook else {}),
         "rebalancer": {"enabled": False},
-        "gateway": {"default_pool_mode": "transaction"},
+        **({"gateway": {"default_pool_mode": "transaction"}} if has_gateway(options) else {}),
         **options.fleet_settings,
         "server_defaults": defaults | options.fleet_settings.get("server_defaults", {}),
     }
     return remote_fleet.add_hosts(options, fleet) if options.addresses else fleet
 
 
+def fetch_remote_machines(options: argparse.Namespace) -> list[Machine]:
+    port = options.status_port - MACHINE_PORT_OFFSET
+    return [
+        machine
+        for address in options.addresses[1:]
+        for machine in remote_fleet.fetch_status(address, port, list[Machine])
+    ]
+
+
 def run_benchmark(options: argparse.Namespace, fleet: dict[str, Any]) -> None:
     run_fleet = remote_fleet.run_client_host if options.addresses else run_local_fleet
-    with run_fleet(options, fleet) as (cluster, read_reports):
-        result = PostgresMeasurement(options, cluster, read_reports).run_measurement()
-    print(result.format_summary(), flush=True)
+    with run_fleet(options, fleet) as (cluster, _), sample_machines(cluster) as machines:
+        result = PostgresMeasurement(
+            options,
+            cluster,
+            lambda: machines + (fetch_remote_machines(options) if options.addresses else []),
+        ).run_measurement()
     if options.output_directory:
         (options.output_directory / "result.json").write_bytes(msgspec.json.encode(result))
+    print(format_report(result), flush=True)
 
 
 def run_server_host(options: argparse.Namespace, fleet: dict[str, Any]) -> None:
+    @contextlib.contextmanager
+    def publish_machines(cluster: remote_fleet.HostCluster) -> Iterator[None]:
+        port = options.status_port - MACHINE_PORT_OFFSET
+        with (
+            sample_machines(cluster, options.addresses[options.host_index]) as machines,
+            remote_fleet.publish_status(options, lambda: machines, port),
+        ):
+            yield
+
     cluster = remote_fleet.HostCluster(options, fleet)
     transfers = peer.run_local_transfers(options, lambda: ServerDirectory(options, cluster))
-    with transfers if options.plan else contextlib.nullcontext():
-        remote_fleet.run_server_host(options, fleet)
+    with transfers if options.script else contextlib.nullcontext():
+        remote_fleet.run_server_host(options, fleet, publish_machines)
 
 
 def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    options = parse_options(parser=build_postgres_parser())
-    options.executable = options.executable.absolute()
+    options = parse_postgres_options()
     options.directory = Path(tempfile.mkdtemp(prefix="tenantshift-rebuild-", dir=options.directory))
     options.directory.chmod(0o755)
     if options.output_directory:

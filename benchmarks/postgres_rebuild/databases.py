@@ -1,4 +1,4 @@
-"""Creates the tenants' databases, each with its own owner and its own variation of one schema."""
+"""Creates the tenants' databases, each with its own owner."""
 
 import argparse
 import random
@@ -10,9 +10,9 @@ import psycopg
 from benchmarks.postgres import tenants
 from benchmarks.postgres.tenants import TEMPLATE, execute_statements
 from benchmarks.postgres_rebuild.servers import ServerDirectory
-from benchmarks.rebuild.tenants import ZIPF_EXPONENT, assign_servers
+from benchmarks.rebuild.tenants import ZIPF_EXPONENT
 
-THREADS_PER_SERVER = 3
+THREADS_PER_SERVER = 6
 OWNER_PASSWORD = "benchmark"
 TRAFFIC_TABLE = "CREATE TABLE public.traffic (id bigint PRIMARY KEY, payload text NOT NULL)"
 
@@ -37,15 +37,13 @@ class Tenant(NamedTuple):
 
 
 def generate_tenants(options: argparse.Namespace) -> list[Tenant]:
-    """The servers start with equal loads and equal numbers of tenants."""
-    count = options.tenants_per_server * options.server_count
-    weights = [(rank + 1) ** -ZIPF_EXPONENT for rank in range(count)]
-    random.Random(options.seed).shuffle(weights)
-    indexes = assign_servers([1] * count, weights, options.server_count)
-    return [
-        Tenant(f"tenant_{number}", options.servers[index], weight)
-        for number, (index, weight) in enumerate(zip(indexes, weights, strict=True))
-    ]
+    """The servers start with equal numbers of tenants, whose loads follow Zipf's law on each."""
+    generator, all_tenants = random.Random(options.seed), []
+    weights = [(rank + 1) ** -ZIPF_EXPONENT for rank in range(options.tenants_per_server)]
+    for server in options.loaded_servers:
+        for weight in generator.sample(weights, len(weights)):
+            all_tenants.append(Tenant(f"tenant_{len(all_tenants)}", server, weight))
+    return all_tenants
 
 
 def read_contents(conninfo: str) -> list[str | None]:
@@ -68,19 +66,19 @@ def create_databases(
 
     def fill_server(server: str) -> dict[str, list[str | None]]:
         conninfo = servers.get_conninfo(server)
+        servers.disable_fsync(server)
         _create_template(options, servers, server)
         own_tenants = [tenant for tenant in all_tenants if tenant.server == server]
         with ThreadPoolExecutor(THREADS_PER_SERVER) as executor:
             contents = list(
                 executor.map(lambda t: _create_database(options, servers, t), own_tenants)
             )
-        execute_statements(
-            conninfo, f"DROP DATABASE {TEMPLATE}", f"DROP ROLE {TEMPLATE}", "CHECKPOINT"
-        )
+        execute_statements(conninfo, f"DROP DATABASE {TEMPLATE}", f"DROP ROLE {TEMPLATE}")
+        servers.make_durable(server)
         return {tenant.name: item for tenant, item in zip(own_tenants, contents, strict=True)}
 
     with ThreadPoolExecutor(options.server_count) as executor:
-        results = executor.map(fill_server, options.servers)
+        results = executor.map(fill_server, options.loaded_servers)
         return {name: contents for result in results for name, contents in result.items()}
 
 
@@ -101,23 +99,24 @@ def _create_template(options: argparse.Namespace, servers: ServerDirectory, serv
     execute_statements(servers.get_conninfo(server, TEMPLATE), *batches)
 
 
+def _build_variations(options: argparse.Namespace, conninfo: str, tenant: Tenant) -> list[str]:
+    with psycopg.connect(conninfo) as connection:
+        table_names = [name for (name,) in connection.execute(_TABLES_QUERY)]
+    migrated_tables = random.Random(options.seed).sample(table_names, len(tenants.MIGRATED_TABLES))
+    return tenants.build_variation_statements(f"{options.seed} {tenant.name}", migrated_tables)
+
+
 def _create_database(
     options: argparse.Namespace, servers: ServerDirectory, tenant: Tenant
 ) -> list[str | None]:
     execute_statements(
         servers.get_conninfo(tenant.server),
         f"CREATE ROLE {tenant.owner} LOGIN PASSWORD '{OWNER_PASSWORD}'",
-        # With the other strategy, the next checkpoint needs 7 s to sync the files.
         f"CREATE DATABASE {tenant.name} TEMPLATE {TEMPLATE} OWNER {tenant.owner} "
         "STRATEGY FILE_COPY",
     )
     conninfo = servers.get_conninfo(tenant.server, tenant.name)
-    with psycopg.connect(conninfo) as connection:
-        table_names = [name for (name,) in connection.execute(_TABLES_QUERY)]
-    migrated_tables = random.Random(options.seed).sample(table_names, len(tenants.MIGRATED_TABLES))
-    variations = tenants.build_variation_statements(
-        f"{options.seed} {tenant.name}", migrated_tables
-    )
+    variations = _build_variations(options, conninfo, tenant) if options.differing_schemas else []
     rows = [] if options.schema_file else tenants.build_row_statements()
     execute_statements(
         conninfo,

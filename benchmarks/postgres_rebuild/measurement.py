@@ -2,9 +2,11 @@
 
 import argparse
 import contextlib
+import itertools
 import sys
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 
@@ -13,118 +15,111 @@ import psycopg
 from psycopg.conninfo import make_conninfo
 
 from benchmarks.postgres_rebuild import databases
-from benchmarks.postgres_rebuild.peer import NEW_VERSION, PeerRebuild
+from benchmarks.postgres_rebuild.peer import PeerRebuild, plan_chains
 from benchmarks.postgres_rebuild.peer_pooler import get_pooled_conninfo
 from benchmarks.postgres_rebuild.probe import PauseProbes
-from benchmarks.postgres_rebuild.result import (
-    Plan,
-    Result,
-    TimedMove,
-    compare_latencies,
-    group_stationary_requests,
-    list_gaps,
-)
+from benchmarks.postgres_rebuild.resources import SAMPLE_INTERVAL_SECONDS, Machine
+from benchmarks.postgres_rebuild.result import Floor, Plan, Result, TimedMove, Timeline
 from benchmarks.postgres_rebuild.servers import ServerDirectory
-from benchmarks.postgres_rebuild.traffic import Traffic
+from benchmarks.postgres_rebuild.traffic_pool import TrafficPool
 from benchmarks.postgres_rebuild.waits import sample_waits
-from benchmarks.rebuild.local_fleet import ReportReader
 from benchmarks.rebuild.measurement import print_progress
-from benchmarks.rebuild.tenants import measure_imbalance
 from tenantshift.verification.cluster import LocalCluster
 from tenantshift.verification.polling import wait_until
 
 WARM_UP_SECONDS = 5
 DELETION_TIMEOUT_SECONDS = 600
-CHECK_THREAD_COUNT = 12
+CHECK_THREADS_PER_SERVER = 6
+
+
+def _parse_timeline(entries: list[dict]) -> Timeline:
+    return [(item["event"], datetime.fromisoformat(item["time"]).timestamp()) for item in entries]
 
 
 def _build_timed_move(view: dict, probed_pause_seconds: float | None) -> TimedMove:
-    event_times = {entry["event"]: entry["time"] for entry in view["timeline"]}
-    times = view["started_at"], event_times["published"], view["finished_at"]
+    timeline = _parse_timeline(view["timeline"])
     return TimedMove(
         *(view[key] for key in ("tenant", "source", "target")),
-        *(datetime.fromisoformat(text).timestamp() for text in times),
+        *(timeline[0][1], dict(timeline)["published"], timeline[-1][1]),
         view["strategy"],
         view["write_pause_ms"],
         probed_pause_seconds and probed_pause_seconds * 1000,
+        timeline,
     )
 
 
 class PostgresMeasurement:
     def __init__(
-        self, options: argparse.Namespace, cluster: LocalCluster, read_reports: ReportReader
+        self,
+        options: argparse.Namespace,
+        cluster: LocalCluster,
+        read_machines: Callable[[], list[Machine]],
     ) -> None:
-        self._options, self._cluster, self._read_reports = options, cluster, read_reports
+        self._options, self._cluster, self._read_machines = options, cluster, read_machines
         self._admin = cluster.create_admin_client()
         self._servers = ServerDirectory(options, cluster)
         tenants = databases.generate_tenants(options)
         self._tenants = {tenant.name: tenant for tenant in tenants}
-        self._peer = PeerRebuild(options, self._servers, tenants) if options.plan else None
+        self._peer = PeerRebuild(options, self._servers, tenants) if options.script else None
         self._plan: list[TimedMove] = []
         if options.plan:
             self._plan = msgspec.json.decode(options.plan.read_bytes(), type=Plan).moves
-        self._converted_servers: set[str] = set()
+        elif options.script:
+            self._plan = plan_chains(options, tenants)
+        self._conversions: dict[str, tuple[float, float]] = {}
         self._probed_ids = defaultdict[str, list[int]](list)
         self._urls: dict[str, str] = {}
-        self._rollback_count = 0
+        self._rollback_errors: list[str] = []
 
     def run_measurement(self) -> Result:
-        options, tenants = self._options, self._tenants.values()
+        options, tenants = self._options, list(self._tenants.values())
         print_progress(f"creating {len(tenants)} databases")
-        expected = databases.create_databases(options, self._servers, list(tenants))
-        traffic = Traffic(
-            list(tenants), options.requests_per_second, options.seed, self._get_client_conninfo
+        expected = databases.create_databases(options, self._servers, tenants)
+        traffic = TrafficPool(
+            tenants, options.requests_per_second, options.seed, self._get_client_conninfo
         )
-        sampled_servers = options.servers if options.sample_waits else []
+        conninfos = {server: self._servers.get_conninfo(server) for server in options.servers}
         with self._peer.start_services() if self._peer else contextlib.nullcontext():
+            print_progress("routing the tenants")
             self._route_tenants()
             print_progress("starting the traffic")
             with (
                 traffic.keep_sending(),
-                sample_waits({s: self._servers.get_conninfo(s) for s in sampled_servers}) as waits,
+                sample_waits(conninfos, options.wait_sample_seconds) as waits,
             ):
                 time.sleep(WARM_UP_SECONDS + options.idle_seconds)
-                print_progress(f"rebuilding {', '.join(options.rebuilt_servers)}")
+                print_progress(f"rebuilding {len(options.rebuilt_servers)} servers")
                 started_at = time.time()
                 moves = sorted(self._rebuild_servers(traffic), key=lambda move: move.started_at)
-                print_progress(f"the last checkpoint starts after {time.time() - started_at:.1f} s")
+                returned_at = time.time()
+                print_progress(f"the last checkpoint starts after {returned_at - started_at:.1f} s")
                 with ThreadPoolExecutor(options.server_count) as executor:
-                    list(executor.map(self._finish_server, options.servers))
+                    checkpoints = list(executor.map(self._finish_server, options.servers))
                 finished_at = time.time()
+        time.sleep(SAMPLE_INTERVAL_SECONDS)
         print_progress(f"checking the run, which took {finished_at - started_at:.1f} s")
         first_placements = {tenant.name: tenant.server for tenant in tenants}
         placements = first_placements | {move.tenant: move.target for move in moves}
         self._check_tenants(expected, placements, traffic)
         for error in traffic.errors[:5]:
             print_progress(error)
-        requests = group_stationary_requests(traffic.requests, first_placements, moves)
-        idle_intervals = [(started_at - options.idle_seconds, started_at)]
-        gaps = list_gaps(moves, started_at - options.idle_seconds, finished_at)
-        move_intervals = {
-            server: [(m.started_at, m.finished_at) for m in moves if server in (m.source, m.target)]
-            for server in options.servers
-        }
-        campaign_intervals = {server: [(started_at, finished_at)] for server in options.servers}
-        weights = {
-            "tenants": dict.fromkeys(placements, 1),
-            "load": {tenant.name: tenant.load_weight for tenant in tenants},
-        }
         return Result(
             moves,
+            idle_since=started_at - options.idle_seconds,
             started_at=started_at,
+            returned_at=returned_at,
             finished_at=finished_at,
+            servers=options.servers,
+            spare_count=options.spare_count,
+            floor=Floor(options.floor_cpu_seconds, options.floor_replay_seconds),
+            first_placements=first_placements,
+            load_weights={tenant.name: tenant.load_weight for tenant in tenants},
             planned_move_count=len(self._plan or moves),
-            rollback_count=self._rollback_count,
-            failed_request_count=len(traffic.errors),
-            imbalances={
-                name: measure_imbalance(values, placements, options.servers)
-                for name, values in weights.items()
-            },
-            server_latencies=compare_latencies(requests, idle_intervals, move_intervals),
-            campaign_latencies=compare_latencies(requests, idle_intervals, campaign_intervals),
-            interleaved_latencies=compare_latencies(requests, gaps, move_intervals),
-            machines=self._read_reports(),
-            requests_by_server=requests,
+            rollback_errors=self._rollback_errors,
+            conversions=self._conversions,
+            checkpoints=dict(zip(options.servers, checkpoints, strict=True)),
+            machines=self._read_machines(),
+            requests=traffic.requests,
             waits=waits,
         )
 
@@ -144,9 +139,9 @@ class PostgresMeasurement:
         def wait_for_route(tenant: databases.Tenant) -> None:
             wait_until(lambda: can_connect(tenant), f"the gateway routes {tenant.name}")
 
-        with ThreadPoolExecutor(CHECK_THREAD_COUNT) as executor:
+        with ThreadPoolExecutor(CHECK_THREADS_PER_SERVER * self._options.server_count) as executor:
             if not self._peer:
-                list(executor.map(adopt_databases, self._options.servers))
+                list(executor.map(adopt_databases, self._options.loaded_servers))
                 views = self._admin.list_items("/v1/tenants")
                 self._urls = {view["name"]: view["connection_url"] for view in views}
             list(executor.map(wait_for_route, self._tenants.values()))
@@ -161,9 +156,15 @@ class PostgresMeasurement:
 
     def _convert_servers(self, *servers: str) -> None:
         self._cluster.run_json("rebuild", *servers, "--hook=upgrade", *self._options.rebuild_option)
-        self._converted_servers.update(servers)
+        for summary in self._admin.list_items("/v1/operations", include_finished="true"):
+            view = self._admin.send_request("GET", f"/v1/operations/{summary['id']}")
+            for server in view["server_timelines"].keys() & set(servers):
+                timeline = _parse_timeline(view["server_timelines"][server])
+                for (stage, start), (_, end) in itertools.pairwise(timeline):
+                    if stage == "converting":
+                        self._conversions[server] = start, end
 
-    def _rebuild_servers(self, traffic: Traffic) -> list[TimedMove]:
+    def _rebuild_servers(self, traffic: TrafficPool) -> list[TimedMove]:
         if self._peer:  # The server has no tenant, so `rebuild` only runs the hook.
             return self._peer.follow_plan(self._plan, traffic, self._convert_servers)
         probes = PauseProbes(
@@ -175,15 +176,16 @@ class PostgresMeasurement:
                 lambda: not self._admin.list_moves(), "the moves end", DELETION_TIMEOUT_SECONDS
             )
         views = self._admin.list_items("/v1/moves", include_finished="true")
-        self._rollback_count = sum(view["phase"] != "succeeded" for view in views)
+        self._rollback_errors = [str(v["error"]) for v in views if v["phase"] != "succeeded"]
         return [
             _build_timed_move(view, probes.pause_seconds.get(view["id"]))
             for view in views
             if view["phase"] == "succeeded"
         ]
 
-    def _finish_server(self, server: str) -> None:
-        """Waits until the retired copies are gone, and writes what the server has buffered."""
+    def _finish_server(self, server: str) -> tuple[float, float]:
+        """Waits until the retired copies are gone and the server is durable. Returns that span."""
+        started_at = time.time()
         query = r"SELECT FROM pg_database WHERE datname ~ '[._]old$'"
         with psycopg.connect(self._servers.get_conninfo(server), autocommit=True) as connection:
             wait_until(
@@ -193,11 +195,23 @@ class PostgresMeasurement:
             )
             connection.execute("CHECKPOINT")
             version = connection.info.server_version // 10_000
-        if server in self._converted_servers and version != NEW_VERSION:
+        self._servers.wait_for_replay(server)
+        wait_until(
+            lambda: set(self._servers.query_instances(server, "SHOW fsync")) == {"on"},
+            f"every instance of {server} has fsync = on",
+        )
+        is_due = server in self._options.rebuilt_servers and (
+            not self._peer or server in self._conversions
+        )
+        if is_due and version != self._options.new_version:
             sys.exit(f"{server} has {version=} after its rebuild")
+        return started_at, time.time()
 
     def _check_tenants(
-        self, expected: dict[str, list[str | None]], placements: dict[str, str], traffic: Traffic
+        self,
+        expected: dict[str, list[str | None]],
+        placements: dict[str, str],
+        traffic: TrafficPool,
     ) -> None:
         names = {
             view["tenant"]: view["database"]
@@ -212,7 +226,7 @@ class PostgresMeasurement:
             has_writes = ids.issuperset(traffic.acknowledged_ids[tenant] + self._probed_ids[tenant])
             return has_writes and databases.read_contents(conninfo) == expected[tenant]
 
-        with ThreadPoolExecutor(CHECK_THREAD_COUNT) as executor:
+        with ThreadPoolExecutor(CHECK_THREADS_PER_SERVER * self._options.server_count) as executor:
             results = zip(expected, executor.map(is_intact, expected), strict=True)
             damaged = [tenant for tenant, is_equal in results if not is_equal]
         if damaged or traffic.stale_read_count:

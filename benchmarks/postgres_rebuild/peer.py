@@ -1,7 +1,11 @@
-"""Rebuilds servers with a script around `pg_dump | pg_restore`, following a recorded plan.
+"""Rebuilds servers with a script around `pg_dump | pg_restore`, along a chain or a recorded plan.
 
 Each pipeline runs on the machine of its target's primary, which reads its transfers from the
 client's status. A tenant is offline while it moves, and nothing is verified.
+
+The tuned script turns `fsync` off on each empty target, and makes it durable once it is full. Only
+then does it drop the source's databases, also without `fsync`. A crash would lose the writes of
+the tenants that have already arrived.
 """
 
 import argparse
@@ -22,12 +26,11 @@ from benchmarks.postgres_rebuild.databases import OWNER_PASSWORD, Tenant
 from benchmarks.postgres_rebuild.peer_pooler import run_pooler
 from benchmarks.postgres_rebuild.result import TimedMove
 from benchmarks.postgres_rebuild.servers import ServerDirectory
-from benchmarks.postgres_rebuild.traffic import Traffic
+from benchmarks.postgres_rebuild.traffic_pool import TrafficPool
 from benchmarks.rebuild.remote_fleet import fetch_status, publish_status
 from tenantshift.postgres.sql.programs import find_client_program
 from tenantshift.verification.polling import wait_until
 
-NEW_VERSION = 17
 POLL_INTERVAL_SECONDS = 0.1
 TRANSFER_TIMEOUT_SECONDS = 900
 MAX_TRANSFER_COUNT = 32
@@ -48,6 +51,12 @@ class PeerStatus(msgspec.Struct):
     is_running: bool = False
     transfers: list[Transfer] = []
     errors: dict[int, str | None] = {}
+
+
+def plan_chains(options: argparse.Namespace, tenants: list[Tenant]) -> list[TimedMove]:
+    """Each spare server takes one server's tenants, and that server then takes the next one's."""
+    targets = dict(zip(options.rebuilt_servers, options.spare_servers + options.rebuilt_servers))  # noqa: B905
+    return [TimedMove(t.name, t.server, targets[t.server]) for t in tenants if t.server in targets]
 
 
 def run_pipeline(options: argparse.Namespace, servers: ServerDirectory, transfer: Transfer) -> None:
@@ -120,6 +129,7 @@ class PeerRebuild:
     ) -> None:
         self._options, self._servers = options, servers
         self._tenants = {tenant.name: tenant for tenant in tenants}
+        self._is_tuned = options.script == "tuned"
         self._transfers: dict[int, Transfer] = {}
         self.placements = {tenant.name: tenant.server for tenant in tenants}
 
@@ -135,7 +145,7 @@ class PeerRebuild:
         )
 
     def follow_plan(
-        self, plan: list[TimedMove], traffic: Traffic, convert_server: Callable[[str], object]
+        self, plan: list[TimedMove], traffic: TrafficPool, convert_server: Callable[[str], object]
     ) -> list[TimedMove]:
         """Starts the moves in order. A server is converted when the plan first leaves it empty.
 
@@ -148,6 +158,12 @@ class PeerRebuild:
 
         slots = {name: Semaphore(self._options.peer_concurrency) for name in self._options.servers}
 
+        def replace_server(server: str) -> None:
+            if self._is_tuned:
+                self._drop_moved_databases(server, [m for m in plan if m.source == server])
+            convert_server(server)
+            self._prepare_target(server, plan)
+
         def run_after(
             futures: list[Future], server: str, function: Callable, *arguments: object
         ) -> object:
@@ -157,9 +173,11 @@ class PeerRebuild:
                 return function(*arguments) if time.time() < deadline else None
 
         with (
-            ThreadPoolExecutor(1) as conversions,
-            ThreadPoolExecutor(MAX_TRANSFER_COUNT) as executor,
+            ThreadPoolExecutor(len(unconverted)) as conversions,
+            ThreadPoolExecutor(len(plan)) as executor,
         ):
+            for server in self._options.spare_servers:
+                self._prepare_target(server, plan)
             for index, move in enumerate(plan):
                 earlier = dependencies[move.tenant] + dependencies[move.target]
                 future = executor.submit(
@@ -172,16 +190,30 @@ class PeerRebuild:
                     unconverted.remove(server)
                     dependencies[server] = [
                         conversions.submit(
-                            run_after, moves[server].copy(), server, convert_server, server
+                            run_after, moves[server].copy(), server, replace_server, server
                         )
                     ]
         for future in (item for items in dependencies.values() for item in items):
             future.result()
         return [move for futures in moves.values() for item in futures if (move := item.result())]
 
-    def _move_tenant(self, index: int, move: TimedMove, traffic: Traffic) -> TimedMove:
+    def _prepare_target(self, server: str, plan: list[TimedMove]) -> None:
+        if self._is_tuned and any(move.target == server for move in plan):
+            self._servers.disable_fsync(server)
+
+    def _drop_moved_databases(self, source: str, moves: list[TimedMove]) -> None:
+        self._servers.make_durable(moves[0].target)
+        self._servers.disable_fsync(source)
+        with ThreadPoolExecutor(self._options.peer_concurrency) as executor:
+            list(executor.map(self._drop_source_database, moves))
+
+    def _drop_source_database(self, move: TimedMove) -> None:
+        conninfo = self._servers.get_conninfo(move.source)
+        execute_statements(conninfo, f"DROP DATABASE {move.tenant} WITH (FORCE)")
+
+    def _move_tenant(self, index: int, move: TimedMove, traffic: TrafficPool) -> TimedMove:
         started_at, tenant = time.time(), self._tenants[move.tenant]
-        source, target = map(self._servers.get_conninfo, (move.source, move.target))
+        target = self._servers.get_conninfo(move.target)
         with traffic.suspend_tenant(tenant):
             with contextlib.suppress(psycopg.errors.DuplicateObject):
                 execute_statements(
@@ -191,7 +223,8 @@ class PeerRebuild:
             with psycopg.connect(target) as connection:
                 host = connection.info.host
             self._run_transfer(Transfer(index, host, move.source, move.target, tenant.name))
-            execute_statements(source, f"DROP DATABASE {tenant.name} WITH (FORCE)")
+            if not self._is_tuned:
+                self._drop_source_database(move)
             self.placements[tenant.name] = move.target
         now = time.time()
         return TimedMove(tenant.name, move.source, move.target, started_at, now, now)

@@ -4,9 +4,13 @@ import argparse
 import json
 import re
 
+import psycopg
 from psycopg.conninfo import make_conninfo
 
 from tenantshift.verification.cluster import LocalCluster
+from tenantshift.verification.polling import wait_until
+
+REPLAY_TIMEOUT_SECONDS = 900
 
 
 class ServerDirectory:
@@ -38,4 +42,40 @@ class ServerDirectory:
             user="postgres",
             password=self._password,
             target_session_attrs="primary",
+        )
+
+    def query_instances(self, server: str, *statements: str) -> list[object]:
+        """Runs `statements` on each instance, and returns each instance's last value, if any."""
+        values = []
+        for host, port in self.list_instances(server):
+            address = {"host": host, "port": port, "target_session_attrs": "any"}
+            with psycopg.connect(self.get_conninfo(server), autocommit=True, **address) as session:
+                for statement in statements:
+                    cursor = session.execute(statement)
+                values.append(cursor.fetchone()[0] if cursor.description else None)
+        return values
+
+    def wait_for_replay(self, server: str) -> None:
+        with psycopg.connect(self.get_conninfo(server)) as connection:
+            ((position,),) = connection.execute("SELECT pg_current_wal_flush_lsn()")
+        query = f"SELECT NOT pg_is_in_recovery() OR pg_last_wal_replay_lsn() >= '{position}'"
+        wait_until(
+            lambda: all(self.query_instances(server, query)),
+            f"the standbys of {server} have replayed {position}",
+            REPLAY_TIMEOUT_SECONDS,
+        )
+
+    def disable_fsync(self, server: str) -> None:
+        self.query_instances(server, "ALTER SYSTEM SET fsync = off", "SELECT pg_reload_conf()")
+
+    def make_durable(self, server: str) -> None:
+        """Undoes `disable_fsync`, with one `syncfs` on each instance."""
+        self.query_instances(server, "CHECKPOINT")
+        self.wait_for_replay(server)
+        self.query_instances(
+            server,
+            "CHECKPOINT",
+            "ALTER SYSTEM RESET fsync",
+            "SELECT pg_reload_conf()",
+            "COPY (SELECT WHERE false) TO PROGRAM 'sync --file-system .'",
         )

@@ -14,19 +14,23 @@ SAMPLE_INTERVAL_SECONDS = 0.02
 RECONNECT_INTERVAL_SECONDS = 0.5
 
 _SAMPLE_QUERY = r"""
+WITH standby AS (
+    SELECT * FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL)
 SELECT coalesce(array_agg(wait) FILTER (WHERE usename ~ '_owner$'), '{}'),
     coalesce(array_agg(concat(task, ': ', wait)) FILTER (WHERE usename !~ '_owner$' IS NOT FALSE),
         '{}'),
     (pg_current_wal_insert_lsn() - '0/0')::bigint,
-    (SELECT (min(flush_lsn) - '0/0')::bigint FROM pg_stat_get_wal_senders()
-     WHERE replay_lsn IS NOT NULL),
+    (SELECT (min(flush_lsn) - '0/0')::bigint FROM standby),
+    (SELECT (min(replay_lsn) - '0/0')::bigint FROM standby),
     ARRAY(SELECT substring(pg_read_file('/proc/pressure/' || name, 0, 200, true), 'total=(\d+)')
           FROM unnest('{cpu,io}'::text[]) name)::bigint[]
 FROM (SELECT usename, coalesce(wait_event, 'CPU') AS wait,
-        CASE backend_type WHEN 'client backend' THEN substring(query, '\S+\s*[A-Z]*')
+        CASE backend_type WHEN 'client backend' THEN substring(query, '[A-Z]{2,}(?: [A-Z]{2,})?')
              ELSE backend_type END AS task
       FROM pg_stat_activity
-      WHERE pid <> pg_backend_pid() AND coalesce(wait_event_type, '') NOT IN ('Activity', 'Client')
+      WHERE pid <> pg_backend_pid() AND wait_event_type IS DISTINCT FROM 'Activity'
+        AND (wait_event_type IS DISTINCT FROM 'Client'
+             OR state = 'active' AND backend_type = 'client backend')
      ) activity
 """
 
@@ -39,11 +43,14 @@ class WaitSample(msgspec.Struct, array_like=True):
     other_waits: list[str]
     inserted_lsn: int
     standby_flushed_lsn: int | None
+    standby_replayed_lsn: int | None
     pressure_microseconds: list[int | None]
 
 
 @contextlib.contextmanager
-def sample_waits(conninfos: Mapping[str, str]) -> Iterator[dict[str, list[WaitSample]]]:
+def sample_waits(
+    conninfos: Mapping[str, str], interval_seconds: float = SAMPLE_INTERVAL_SECONDS
+) -> Iterator[dict[str, list[WaitSample]]]:
     """Yields the samples of each server in `conninfos`, with a gap during its conversion."""
     samples: dict[str, list[WaitSample]] = {server: [] for server in conninfos}
     is_stopped = threading.Event()
@@ -54,7 +61,7 @@ def sample_waits(conninfos: Mapping[str, str]) -> Iterator[dict[str, list[WaitSa
                 contextlib.suppress(psycopg.OperationalError),
                 psycopg.connect(conninfos[server], autocommit=True) as connection,
             ):
-                while not is_stopped.wait(SAMPLE_INTERVAL_SECONDS):
+                while not is_stopped.wait(interval_seconds):
                     (row,) = connection.execute(_SAMPLE_QUERY)
                     samples[server].append(WaitSample(time.time(), *row))
             is_stopped.wait(RECONNECT_INTERVAL_SECONDS)

@@ -15,6 +15,7 @@ import urllib.request
 import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
 from typing import Any, TypeVar
 
 import msgspec
@@ -78,7 +79,7 @@ def issue_secrets(options: argparse.Namespace, fleet: dict[str, Any]) -> None:
 
 @contextlib.contextmanager
 def publish_status(
-    options: argparse.Namespace, get_status: Callable[[], msgspec.Struct], port: int
+    options: argparse.Namespace, get_status: Callable[[], object], port: int
 ) -> Iterator[None]:
     class StatusHandler(http.server.BaseHTTPRequestHandler):
         def do_GET(self) -> None:
@@ -140,8 +141,12 @@ def run_client_host(
         yield cluster, fetch_reports
 
 
-def run_server_host(options: argparse.Namespace, fleet: dict[str, Any]) -> None:
-    """Runs this machine's processes for as long as the client's run lasts."""
+def run_server_host(
+    options: argparse.Namespace,
+    fleet: dict[str, Any],
+    observe_cluster: Callable[[HostCluster], AbstractContextManager] = contextlib.nullcontext,
+) -> None:
+    """Runs this machine's processes, and `observe_cluster`, for as long as the client's run."""
     address, run_id = options.addresses[options.host_index], None
     servers = [server["name"] for server in fleet["servers"] if address in server["hosts"]]
     cluster = HostCluster(options, fleet)
@@ -167,6 +172,7 @@ def run_server_host(options: argparse.Namespace, fleet: dict[str, Any]) -> None:
         )
         run_id = wait_until(fetch_run_id, "the client starts a run", START_TIMEOUT_SECONDS)
         stack.enter_context(cluster)
+        stack.enter_context(observe_cluster(cluster))
         with monitor.keep_sampling([item for item in cluster.get_processes() if item.server]):
             while fetch_run_id() == run_id:
                 time.sleep(POLL_INTERVAL_SECONDS)

@@ -1,0 +1,137 @@
+"""Checks a run against the guards: write pause, goodput, other tenants' latency and balance."""
+
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Iterator
+
+from benchmarks.postgres_rebuild.result import Result, TimedMove
+from benchmarks.postgres_rebuild.traffic import Request
+from benchmarks.rebuild.result import MAX_LATENCY_RATIO, MAX_PAUSE_MS, MAX_PAUSE_P99_MS
+from benchmarks.rebuild.tenants import measure_imbalance
+from tenantshift.verification.guards import SECONDS_BEFORE_CUTOVER, summarize_durations
+
+IDLE_WINDOW_COUNT = 3
+MIN_REQUEST_COUNT = 200
+MIN_WRITE_COUNT = 20
+MIN_GOODPUT = 0.8
+MAX_IMBALANCE = 0.1
+SECONDS_AFTER_SWITCH = 1.0
+LISTED_RATIO_COUNT = 6
+
+
+def _is_near_cutover(request: Request, move: TimedMove) -> bool:
+    lead_seconds = SECONDS_BEFORE_CUTOVER + (move.reported_pause_ms or 0) / 1000
+    return -lead_seconds <= request.due_at - move.switched_at <= SECONDS_AFTER_SWITCH
+
+
+def group_stationary_requests(result: Result) -> dict[str, list[Request]]:
+    """Returns the requests by server and due time, except those around their tenant's cutover.
+
+    A tenant counts as stationary while it is copied. Otherwise a source whose tenants are all
+    staged at once would have no request to check.
+    """
+    moves_by_tenant = result.group_moves("tenant")
+    groups = defaultdict[str, list[Request]](list)
+    for request in sorted(result.requests, key=lambda request: request.due_at):
+        moves = moves_by_tenant[request.tenant]
+        if not any(_is_near_cutover(request, move) for move in moves):
+            targets = [move.target for move in moves if move.switched_at < request.due_at]
+            server = targets[-1] if targets else result.first_placements[request.tenant]
+            groups[server].append(request)
+    return groups
+
+
+def _measure_idle_p99_ms(latencies: list[float]) -> float:
+    """Uses the median over consecutive windows, so that one stall cannot raise the limit."""
+    size = len(latencies) // IDLE_WINDOW_COUNT
+    windows = (latencies[index * size : (index + 1) * size] for index in range(IDLE_WINDOW_COUNT))
+    return statistics.median(summarize_durations(window).p99_ms for window in windows)
+
+
+def compare_latencies(result: Result) -> tuple[dict[str, float], dict[str, float]]:
+    """Returns each server's idle p99 in ms, and its p99 ratio as a source and as a target.
+
+    A server that was empty before the rebuild is compared with the median server.
+    """
+    requests = group_stationary_requests(result)
+    idle_p99_ms, ratios = {}, {}
+    for server, items in requests.items():
+        idle = [
+            item.latency_seconds
+            for item in items
+            if result.idle_since <= item.due_at < result.started_at
+        ]
+        if len(idle) >= MIN_REQUEST_COUNT:
+            idle_p99_ms[server] = _measure_idle_p99_ms(idle)
+    for role in ("source", "target") if idle_p99_ms else ():
+        for server, intervals in result.list_role_intervals(role).items():
+            busy = [item.latency_seconds for item in requests[server] if item.due_at in intervals]
+            if len(busy) >= MIN_REQUEST_COUNT:
+                base_ms = idle_p99_ms.get(server, statistics.median(idle_p99_ms.values()))
+                ratios[f"{server} as {role}"] = summarize_durations(busy).p99_ms / base_ms
+    return idle_p99_ms, ratios
+
+
+def measure_goodputs(result: Result) -> Iterator[float]:
+    """Yields, for each move, the fraction of the writes due during it that it also answered."""
+    writes = defaultdict[str, list[Request]](list)
+    for request in result.requests:
+        if request.is_write:
+            writes[request.tenant].append(request)
+    for move in result.moves:
+        due = [w for w in writes[move.tenant] if move.started_at <= w.due_at < move.switched_at]
+        if len(due) >= MIN_WRITE_COUNT:
+            yield statistics.fmean(w.due_at + w.latency_seconds <= move.finished_at for w in due)
+
+
+def measure_imbalances(result: Result) -> dict[str, float]:
+    """Up to `spare_count` empty servers are spares, and do not count."""
+    placements = result.first_placements | {move.tenant: move.target for move in result.moves}
+    spares = sorted(set(result.servers) - set(placements.values()))[: result.spare_count]
+    servers = [server for server in result.servers if server not in spares]
+    weights = {"tenants": dict.fromkeys(placements, 1), "load": result.load_weights}
+    return {name: measure_imbalance(item, placements, servers) for name, item in weights.items()}
+
+
+def _format_guard(description: str, is_held: bool) -> str:
+    return f"guard {description}: {'held' if is_held else 'MISSED'}"
+
+
+def _format_pauses(result: Result) -> Iterator[str]:
+    """A move that had no probe counts with the pause that its source reports."""
+    for strategy, p99_ms in MAX_PAUSE_P99_MS["postgres"].items():
+        moves = [move for move in result.moves if move.strategy == strategy]
+        if probed := [move.probed_pause_ms / 1000 for move in moves if move.probed_pause_ms]:
+            yield f"write pause of {strategy}, probed: {summarize_durations(probed)}"
+        if moves:
+            pauses = (max(move.reported_pause_ms or 0, move.probed_pause_ms or 0) for move in moves)
+            pause = summarize_durations(value / 1000 for value in pauses)
+            is_held = pause.p99_ms <= p99_ms and pause.max_ms <= MAX_PAUSE_MS["postgres"]
+            yield f"write pause of {strategy}, all moves: {pause}"
+            yield _format_guard(f"write pause of {strategy}: p99 <= {p99_ms} ms", is_held)
+
+
+def format_guards(result: Result) -> list[str]:
+    """Returns the measurements, and then one `guard` line for each guard."""
+    idle_p99_ms, ratios = compare_latencies(result)
+    worst = sorted(ratios, key=ratios.__getitem__, reverse=True)[:LISTED_RATIO_COUNT]
+    imbalances = measure_imbalances(result)
+    lines = [
+        "largest deviation from the mean: "
+        + ", ".join(f"{name} {value:.0%}" for name, value in imbalances.items()),
+        _format_guard(f"balance <= {MAX_IMBALANCE:.0%}", max(imbalances.values()) <= MAX_IMBALANCE),
+    ]
+    if ratios:
+        lines.append(
+            f"stationary p99 ratios: median {statistics.median(ratios.values()):.2f}; "
+            + ", ".join(f"{name} {ratios[name]:.2f}" for name in worst)
+            + f"; idle p99: {min(idle_p99_ms.values()):.1f} to {max(idle_p99_ms.values()):.1f} ms"
+        )
+    is_held = max(ratios.values(), default=math.inf) <= MAX_LATENCY_RATIO
+    lines += [_format_guard(f"stationary p99 <= {MAX_LATENCY_RATIO}x", is_held)]
+    if goodputs := list(measure_goodputs(result)):
+        lines.append(f"worst goodput of {len(goodputs)} moving tenants: {min(goodputs):.0%}")
+        lines.append(_format_guard(f"goodput >= {MIN_GOODPUT:.0%}", min(goodputs) >= MIN_GOODPUT))
+    lines += _format_pauses(result)
+    return sorted(lines, key=lambda line: line.startswith("guard "))
