@@ -90,7 +90,8 @@ class ProcessAccounting:
     def add_sample(self, root_kinds: dict[int, str], table: dict[int, ProcessStatus]) -> None:
         child_pids = defaultdict[int, list[int]](list)
         for pid, status in table.items():
-            child_pids[status.parent_pid].append(pid)
+            if pid not in root_kinds:
+                child_pids[status.parent_pid].append(pid)
         current = {pid: (kind, table[pid]) for pid, kind in root_kinds.items() if pid in table}
         pending_pids = list(current)
         for parent_pid in pending_pids:
