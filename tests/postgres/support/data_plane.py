@@ -226,18 +226,32 @@ class RunningProxy:
         self.control.targets[tenant] = target
         self.call("set_target", target)
 
+    def transfer_sessions(self, tenant):
+        """Runs a cutover that ends every backend, and keeps the database and its OIDs."""
+        assert self.call("pause_tenant", tenant, TIMEOUT_SECONDS)
+        self.execute_on_server(
+            f"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = '{tenant}'"
+        )
+        query = f"SELECT count(*) FROM pg_stat_activity WHERE usename = '{tenant}'"
+        wait_until(lambda: self.fetch_from_server(query) == 0, query)
+        is_numeric = self.control.targets[tenant].location.host == "127.0.0.1"
+        self.change_location(tenant, host="localhost" if is_numeric else "127.0.0.1")
+        self.call("resume_tenant", tenant)
+
     def connect(self, tenant, **parameters):
         defaults = {"user": tenant, "password": PASSWORD, "autocommit": True, "dbname": tenant}
-        connection = psycopg.connect(host="127.0.0.1", port=self.port, **defaults | parameters)
+        connection = psycopg.connect(
+            host="127.0.0.1", **{"port": self.port} | defaults | parameters
+        )
         self._cleanup.callback(connection.close)
         return connection
 
-    def connect_wire_client(self, tenant=None):
+    def connect_wire_client(self, tenant=None, **parameters):
         """Without `tenant`, the client has sent nothing yet."""
         if tenant is None:
             client = WireClient(socket.create_connection(("127.0.0.1", self.port)))
         else:
-            connection = self.connect(tenant)
+            connection = self.connect(tenant, **parameters)
             client = WireClient(socket.socket(fileno=os.dup(connection.fileno())))
             with open(os.devnull) as placeholder:  # libpq's Terminate must not reach the socket.
                 os.dup2(placeholder.fileno(), connection.fileno())

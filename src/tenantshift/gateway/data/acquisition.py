@@ -4,7 +4,6 @@ Only logins and the gateway's own statements are repeated here, never a client's
 """
 
 import asyncio
-import random
 from typing import TYPE_CHECKING
 
 from tenantshift.gateway.data.backend import Backend
@@ -13,6 +12,7 @@ from tenantshift.gateway.data.context import Context
 from tenantshift.gateway.data.errors import BackendError, FatalError, SqlState
 from tenantshift.gateway.data.login import Startup
 from tenantshift.gateway.data.pools import Pool
+from tenantshift.gateway.data.transfer import reset_backend, restore_session
 from tenantshift.gateway.interface import Admission, TenantTarget, get_boot_time
 from tenantshift.protocol.errors import (
     PrimaryUnreachableError,
@@ -25,7 +25,6 @@ from tenantshift.protocol.gateways import PoolMode
 if TYPE_CHECKING:
     from tenantshift.gateway.data.session import Session
 
-RESET_TIMEOUT_SECONDS = 5.0
 MIN_RETRY_SECONDS = 0.01
 MAX_RETRY_SECONDS = 0.5
 LOGIN_RETRY_SECONDS = 10.0
@@ -50,16 +49,6 @@ def convert_error(tenant: str, error: Exception) -> FatalError:
         return FatalError(SqlState.UNKNOWN_DATABASE, f'database "{tenant}" does not exist')
     message = f'database "{tenant}" is unavailable: {str(error) or type(error).__name__}'
     return FatalError(SqlState.CANNOT_CONNECT_NOW, message)
-
-
-async def reset_backend(context: Context, backend: Backend, statements: bytes = b"") -> None:
-    """Remove the former client's state, and then run `statements`."""
-    backend.owner = None
-    context.totals.reset_count += 1
-    seed = b"SET seed TO %.15f;" % random.SystemRandom().uniform(-1, 1)  # DISCARD keeps it.
-    async with asyncio.timeout(RESET_TIMEOUT_SECONDS):
-        await backend.run_queries(b"DISCARD ALL", seed + statements)
-    backend.is_clean = True
 
 
 async def recycle_backend(context: Context, pool: Pool, backend: Backend) -> None:
@@ -161,7 +150,7 @@ async def _check_out_backend(
     pool = session.tenant.get_pool(login, target)
     key, parameters = login.build_pool_key(), login.startup.parameters
     may_reuse = session.is_greeted or not login.admission.needs_new_backend
-    if not session.is_greeted and target.pool_mode is PoolMode.SESSION:
+    if session.state or (not session.is_greeted and target.pool_mode is PoolMode.SESSION):
         # No reset makes a backend new: it keeps libraries' state, and runs no login trigger.
         key, may_reuse = object(), False
         if (application_name := login.startup.application_name) is not None:
@@ -177,7 +166,7 @@ async def _check_out_backend(
             role_oid = login.admission.role_oid
             await connect_backend(backend, context.tls, login.secret, role_oid, parameters)
             context.totals.opened_backend_count += 1
-        await _restore_parameters(session, backend)
+        await restore_session(session, backend)
         if backend.is_retired:
             raise ConnectionResetError("the server has closed the connection")
     except BaseException as error:
@@ -189,17 +178,6 @@ async def _check_out_backend(
             return None
         raise
     return pool, backend
-
-
-async def _restore_parameters(session: "Session", backend: Backend) -> None:
-    if backend.owner is session:
-        return
-    statements = session.parameters.build_statements(backend.parameters if backend.is_clean else {})
-    if not backend.is_clean:
-        await reset_backend(session.context, backend, statements)
-    elif statements:
-        async with asyncio.timeout(RESET_TIMEOUT_SECONDS):
-            await backend.run_queries(statements)
 
 
 def _is_exiting(backend: Backend) -> bool:

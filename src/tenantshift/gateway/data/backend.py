@@ -3,11 +3,12 @@
 import asyncio
 from collections import Counter
 from collections.abc import Callable, Hashable
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from tenantshift.concurrency.tasks import discard_future
 from tenantshift.gateway.data.connection import LARGE_READ_BYTES, MAX_BUFFER_BYTES, Connection
-from tenantshift.gateway.data.errors import FatalError, ProtocolError, SqlState
+from tenantshift.gateway.data.errors import BackendError, FatalError, ProtocolError, SqlState
 from tenantshift.gateway.data.messages import (
     BACKEND_KEY,
     BIND_COMPLETE,
@@ -23,6 +24,7 @@ from tenantshift.gateway.data.messages import (
     MAX_SMALL_MESSAGE_BYTES,
     NO_DATA,
     NOTICE_RESPONSE,
+    NOTIFICATION,
     PARAMETER_DESCRIPTION,
     PARAMETER_STATUS,
     PARSE_COMPLETE,
@@ -31,8 +33,13 @@ from tenantshift.gateway.data.messages import (
     ROW_DESCRIPTION,
     STATUS_IDLE,
     SYNC,
+    SYNC_MESSAGE,
     TERMINATE,
+    build_error,
     build_message,
+    build_own_statement,
+    finish_own_batch,
+    parse_data_row,
     parse_error,
     parse_parameter_status,
     unpack_header,
@@ -44,6 +51,7 @@ if TYPE_CHECKING:
     from tenantshift.gateway.data.session import Session
 
 MAX_INSPECTED_MESSAGE_BYTES = 1 << 20
+MAX_OWN_RESULT_BYTES = 64 << 20
 EXIT_TIMEOUT_SECONDS = 5.0
 """Maximum time for which a closed backend counts toward the limits while its process exits."""
 ABANDONED_STATEMENT_SECONDS = 60.0
@@ -52,7 +60,7 @@ UNCONFIRMED_OUTCOME = FatalError(
     SqlState.CONNECTION_FAILURE, "the outcome of the cancelled statement could not be confirmed"
 )
 _CLOSE_OF_NO_PORTAL = build_message(CLOSE, b"Ptenantshift barrier\0")
-BARRIER = _CLOSE_OF_NO_PORTAL + build_message(SYNC)
+BARRIER = _CLOSE_OF_NO_PORTAL + SYNC_MESSAGE
 """Messages that change nothing, and whose replies show that all earlier ones have arrived."""
 
 _INSPECTED_KINDS = frozenset(
@@ -63,8 +71,29 @@ _RESULT_DESCRIPTION_KINDS = frozenset((ROW_DESCRIPTION, NO_DATA))
 _COMPLETION_KINDS = frozenset((PARSE_COMPLETE, CLOSE_COMPLETE))
 _ABANDONED_WAIT_FIELD = b"\0RSyncRepWaitForLSN\0"  # The routine's name is never translated.
 _DEALLOCATION_TAGS = (b"DEALLOCATE ALL\0", b"DISCARD ALL\0")
+_STATEMENT_TAGS = (b"PREPARE\0", b"DEALLOCATE\0", b"DO\0")
 _PREPARATION_TAG = b"PREPARE TRANSACTION\0"
-_INSPECTED_TAG_LENGTHS = frozenset(len(tag) + 4 for tag in (*_DEALLOCATION_TAGS, _PREPARATION_TAG))
+_LOAD_TAG = b"LOAD\0"
+_INSPECTED_TAG_INITIALS = frozenset(b"DPL")
+_MESSAGE_KINDS = frozenset((NOTICE_RESPONSE, ERROR_RESPONSE))
+_CHANGED_RESULT_ERROR = build_error(  # Drivers prepare again after an error of this routine.
+    "ERROR",
+    SqlState.FEATURE_NOT_SUPPORTED,
+    "cached plan must not change result type",
+    routine="RevalidateCachedQuery",
+)
+_BEGIN_READ = build_own_statement(b"BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY")
+_RESTRICT_SEARCH_PATH = build_own_statement(b"SET LOCAL search_path = pg_catalog, pg_temp")
+_END_READ = SYNC_MESSAGE + finish_own_batch(build_own_statement(b"ROLLBACK"))
+
+
+@dataclass
+class BatchReply:
+    """The server's answer to one batch of the gateway's own."""
+
+    rows: list[bytes] = field(default_factory=list)  # the bodies of DataRow messages
+    result_fields: bytes = b""  # of the last RowDescription
+    error: BackendError | None = None
 
 
 class Backend(Connection):
@@ -105,6 +134,7 @@ class Backend(Connection):
         self.is_cancelling = False
         self.has_failed = False  # since the last ReadyForQuery
         self.unreceived_bytes = 0  # of a reply that is being streamed
+        self.notifications: list[bytes] = []  # that have arrived among the gateway's own replies
         self._lease_wait: asyncio.Task[None] | None = None
         self._is_commit_confirmed = False
         self._discarded_bytes = 0
@@ -149,20 +179,55 @@ class Backend(Connection):
 
     async def run_queries(self, *queries: bytes) -> list[bytes]:
         """Run the gateway's own `queries` while no client is attached, and return their rows."""
-        self.send_bytes(b"".join(build_message(QUERY, query + b"\0") for query in queries))
-        return [row for _ in queries for row in await self.read_results()]
+        messages = b"".join(build_message(QUERY, query + b"\0") for query in queries)
+        return await self.run_batches(messages, len(queries))
+
+    async def read_catalogs(
+        self, messages: bytes, first_messages: bytes = b""
+    ) -> list[list[bytes]]:
+        """Return the rows of the gateway's own statements, and leave a client's state as it is.
+
+        `messages` see only `pg_catalog`, and `first_messages` the client's `search_path`.
+        """
+        messages = _BEGIN_READ + first_messages + _RESTRICT_SEARCH_PATH + messages + _END_READ
+        return [parse_data_row(row) for row in await self.run_batches(messages, 2)]
+
+    async def run_batches(self, messages: bytes, batch_count: int) -> list[bytes]:
+        """Return the rows of all batches, or raise the first error once all are answered."""
+        replies = await self.exchange_batches(messages, batch_count)
+        if error := next((reply.error for reply in replies if reply.error), None):
+            raise error
+        return [row for reply in replies for row in reply.rows]
+
+    async def exchange_batches(self, messages: bytes, batch_count: int) -> list[BatchReply]:
+        self.send_bytes(messages)
+        return [await self._read_batch_reply() for _ in range(batch_count)]
 
     async def read_results(self) -> list[bytes]:
         """Return the bodies of the DataRow messages before the next ReadyForQuery."""
-        rows: list[bytes] = []
+        return await self.run_batches(b"", 1)
+
+    async def _read_batch_reply(self) -> BatchReply:
+        reply, byte_count = BatchReply(), 0
         while True:
-            kind, body = await self.read_message(MAX_INSPECTED_MESSAGE_BYTES)
+            try:
+                kind, body = await self.read_message(MAX_INSPECTED_MESSAGE_BYTES)
+            except ConnectionResetError:
+                if reply.error:
+                    raise reply.error from None
+                raise
+            if (byte_count := byte_count + len(body)) > MAX_OWN_RESULT_BYTES:
+                raise ProtocolError(f"a result exceeds {MAX_OWN_RESULT_BYTES} bytes")
             if kind == READY_FOR_QUERY:
-                return rows
+                return reply
             if kind == ERROR_RESPONSE:
-                raise parse_error(body)
-            if kind == DATA_ROW:
-                rows.append(body)
+                reply.error = reply.error or parse_error(body)
+            elif kind == DATA_ROW:
+                reply.rows.append(body)
+            elif kind == ROW_DESCRIPTION:
+                reply.result_fields = body[2:]
+            elif kind == NOTIFICATION:
+                self.notifications.append(body)
             elif kind == BACKEND_KEY:
                 self.cancel_key = body
             elif kind == PARAMETER_STATUS:
@@ -255,7 +320,8 @@ class Backend(Connection):
 
     def _relay_replies(self, session: "Session", data: bytes) -> None:
         size, start, offset = len(data), 0, self.unreceived_bytes
-        last_header_offset, parts = size - HEADER_BYTES, []
+        last_header_offset = size - HEADER_BYTES
+        parts: list[bytes] = []
         try:
             while offset <= last_header_offset:
                 kind, length = unpack_header(data, offset)
@@ -263,20 +329,22 @@ class Backend(Connection):
                 if kind in _OPAQUE_KINDS:
                     offset = end
                     continue
-                is_short_notice = kind == NOTICE_RESPONSE and length <= MAX_SMALL_MESSAGE_BYTES
-                if end > size and (is_short_notice or kind in _INSPECTED_KINDS):
+                is_short_message = kind in _MESSAGE_KINDS and length <= MAX_SMALL_MESSAGE_BYTES
+                if end > size and (is_short_message or kind in _INSPECTED_KINDS):
                     if length > MAX_INSPECTED_MESSAGE_BYTES:
                         raise ProtocolError(f"the server sent a message of {kind=} and {length=}")
                     self.required_bytes = length + 1
                     break
                 if kind == COMMAND_COMPLETE:
-                    if length in _INSPECTED_TAG_LENGTHS:
+                    if length > 4 and data[offset + HEADER_BYTES] in _INSPECTED_TAG_INITIALS:
                         self._inspect_tag(session, data[offset + HEADER_BYTES : end])
-                elif kind == ROW_DESCRIPTION and session.statements is None:
-                    pass
-                elif is_short_notice:
+                elif is_short_message and kind == NOTICE_RESPONSE:
                     if _ABANDONED_WAIT_FIELD in data[offset:end] and self._hold_commit(session):
                         break
+                elif kind == ERROR_RESPONSE:
+                    if replacement := self._inspect_error(session, data[offset:end]):
+                        parts += data[start:offset], replacement
+                        start = end
                 elif self._inspect_reply(session, kind, data, offset, end):
                     parts.append(data[start:offset])
                     start = end
@@ -314,9 +382,7 @@ class Backend(Connection):
                 self.finished_batch_count, self.awaited_barrier_kind = self.sent_batch_count, 0
             if self.finished_batch_count == self.sent_batch_count:
                 self.is_count_uncertain = self.is_copy_in = False
-            if statements and (
-                statements.requests or statements.descriptions or statements.described
-            ):
+            if statements.requests or statements.descriptions or statements.described:
                 statements.discard_requests(self.finished_batch_count)
             return is_barrier
         if kind == self.awaited_barrier_kind:
@@ -327,27 +393,33 @@ class Backend(Connection):
             if self._completed_close_count in self._probe_close_counts:
                 self._probe_close_counts.remove(self._completed_close_count)
                 return True
-        if statements and session.relation_oids:
-            if kind in _RESULT_DESCRIPTION_KINDS:
-                fields = data[offset + HEADER_BYTES + 2 : end]
-                if statements.described and statements.check_result_types(fields):
-                    return True
-                session.relation_oids.inspect_description(fields)
-            elif kind in _COMPLETION_KINDS:
-                return statements.complete_request()
-            elif kind == PARAMETER_DESCRIPTION:
-                return statements.record_parameter_types(data[offset + HEADER_BYTES : end])
-        if kind == PARAMETER_STATUS:
+        if kind in _RESULT_DESCRIPTION_KINDS:
+            fields = data[offset + HEADER_BYTES + 2 : end]
+            if statements.described and statements.record_result_types(fields):
+                return True
+            session.relation_oids.inspect_description(fields)
+        elif kind in _COMPLETION_KINDS:
+            return statements.complete_request()
+        elif kind == PARAMETER_DESCRIPTION:
+            return statements.record_parameter_types(data[offset + HEADER_BYTES : end])
+        elif kind == PARAMETER_STATUS:
             name, value = parse_parameter_status(data[offset + HEADER_BYTES : end])
             self.parameters[name] = value
+            statements.apply_parameter_change(name)
             session.parameters.record_change(name, value)
         elif kind == COPY_IN_RESPONSE and self.ended_copy_counts[self.finished_batch_count]:
             self.ended_copy_counts[self.finished_batch_count] -= 1
         elif kind == COPY_IN_RESPONSE:
             self.is_copy_in, self.is_count_uncertain = True, self.last_request_kind == SYNC
-        elif kind == ERROR_RESPONSE:
-            self.is_copy_in, self.has_failed = False, True
         return False
+
+    def _inspect_error(self, session: "Session", message: bytes) -> bytes:
+        """Update the state, and return what the client gets instead of `message`, if anything."""
+        if session.obstacle and session.tenant.is_paused and self.is_idle():
+            raise session.build_departure_error()  # The fence has terminated the backend.
+        self.is_copy_in, self.has_failed = False, True
+        is_refusing, session.statements.is_refusing = session.statements.is_refusing, False
+        return _CHANGED_RESULT_ERROR if is_refusing and b"\0C26000\0" in message else b""
 
     def _hold_commit(self, session: "Session") -> bool:
         """Return whether the warning of a cancelled wait for the standbys must be held.
@@ -372,5 +444,9 @@ class Backend(Connection):
     def _inspect_tag(self, session: "Session", tag: bytes) -> None:
         if tag == _PREPARATION_TAG:
             session.prepared_at = get_boot_time()
-        elif tag in _DEALLOCATION_TAGS and session.statements:
+        elif tag in _DEALLOCATION_TAGS:
             session.statements.forget_statements()
+        elif tag in _STATEMENT_TAGS:
+            session.statements.is_outdated = True
+        elif tag == _LOAD_TAG and session.state:
+            session.state.scanner.add_obstacle("a library from LOAD")

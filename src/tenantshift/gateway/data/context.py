@@ -5,6 +5,7 @@ from collections.abc import Coroutine
 from dataclasses import dataclass, field
 from typing import Any
 
+from tenantshift.concurrency.tasks import ResultT
 from tenantshift.gateway.data.pools import ServerBudget
 from tenantshift.gateway.interface import (
     ControlPlane,
@@ -22,9 +23,9 @@ class Context:
     tls: TlsContexts
     totals: Statistics = field(default_factory=Statistics)
     budgets: dict[tuple[str, int], ServerBudget] = field(default_factory=dict)
-    tasks: set[asyncio.Task[None]] = field(default_factory=set)
+    tasks: set[asyncio.Task[Any]] = field(default_factory=set)
 
-    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    def start_task(self, coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
         task = asyncio.create_task(coroutine)
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)

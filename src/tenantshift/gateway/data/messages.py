@@ -1,7 +1,7 @@
 """Message types, limits and encodings of PostgreSQL's wire protocol 3.0."""
 
 import struct
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from enum import IntEnum
 
 from tenantshift.gateway.data.errors import BackendError, ProtocolError
@@ -20,8 +20,10 @@ COPY_DATA, COPY_DONE, COPY_FAIL, PASSWORD, TERMINATE = b"dcfpX"
 AUTHENTICATION, BACKEND_KEY, NEGOTIATE_VERSION, PARAMETER_STATUS, READY_FOR_QUERY = b"RKvSZ"
 PARSE_COMPLETE, BIND_COMPLETE, CLOSE_COMPLETE, COMMAND_COMPLETE, COPY_IN_RESPONSE = b"123CG"
 PARAMETER_DESCRIPTION, ROW_DESCRIPTION, NO_DATA, DATA_ROW = b"tTnD"
-ERROR_RESPONSE, NOTICE_RESPONSE = b"EN"
+ERROR_RESPONSE, NOTICE_RESPONSE, NOTIFICATION = b"ENA"
 STATUS_IDLE = ord("I")
+OWN_STATEMENT = b"tenantshift gateway"
+"""The name of a statement that the gateway prepares for itself."""
 
 MAX_REQUEST_LENGTHS = tuple(
     MAX_LARGE_MESSAGE_BYTES
@@ -65,10 +67,48 @@ def build_authentication(code: AuthenticationCode, body: bytes = b"") -> bytes:
     return build_message(AUTHENTICATION, pack_integer(code) + body)
 
 
-def build_error(severity: str, sqlstate: str, message: str) -> bytes:
-    text = message.replace("\0", "")
-    body = f"S{severity}\0V{severity}\0C{sqlstate}\0M{text}\0\0"
+def build_error(severity: str, sqlstate: str, message: str, routine: str = "") -> bytes:
+    text, routine_field = message.replace("\0", ""), routine and f"R{routine}\0"
+    body = f"S{severity}\0V{severity}\0C{sqlstate}\0M{text}\0{routine_field}\0"
     return build_message(ERROR_RESPONSE, body.encode(errors="replace"))
+
+
+def pack_type_oids(oids: Sequence[int]) -> bytes:
+    return struct.pack(f"!H{len(oids)}I", len(oids), *oids)
+
+
+def build_parse(name: bytes, query: bytes, types: bytes = bytes(2)) -> bytes:
+    return build_message(PARSE, b"%s\0%s\0%s" % (name, query, types))
+
+
+def build_describe(name: bytes) -> bytes:
+    return build_message(DESCRIBE, b"S%s\0" % name)
+
+
+def build_close(name: bytes) -> bytes:
+    return build_message(CLOSE, b"S%s\0" % name)
+
+
+def build_own_statement(query: bytes, *parameters: bytes) -> bytes:
+    """Return messages that run `query`. Unlike a Query, they keep the unnamed statement."""
+    values = b"".join(pack_integer(len(value)) + value for value in parameters)
+    bind = b"\0%s\0\0\0%s%s\0\0" % (OWN_STATEMENT, len(parameters).to_bytes(2), values)
+    definition = build_close(OWN_STATEMENT) + build_parse(OWN_STATEMENT, query)
+    return definition + build_message(BIND, bind) + build_message(EXECUTE, bytes(5))
+
+
+def finish_own_batch(messages: bytes) -> bytes:
+    return messages + build_close(OWN_STATEMENT) + SYNC_MESSAGE
+
+
+def parse_data_row(body: bytes) -> list[bytes]:
+    """Return the values, with an empty one for each null."""
+    values, offset = [], 2
+    while offset < len(body):
+        end = offset + 4 + max(0, int.from_bytes(body[offset : offset + 4], signed=True))
+        values.append(body[offset + 4 : end])
+        offset = end
+    return values
 
 
 def build_parameter_status(name: bytes, value: bytes) -> bytes:
@@ -103,3 +143,4 @@ def read_string(data: bytes, start: int, end: int) -> bytes:
 
 
 READY_WHILE_IDLE = build_message(READY_FOR_QUERY, b"I")
+SYNC_MESSAGE = build_message(SYNC)

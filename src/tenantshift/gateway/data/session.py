@@ -7,10 +7,11 @@ from tenantshift.gateway.data.acquisition import acquire_backend, convert_error,
 from tenantshift.gateway.data.backend import ABANDONED_STATEMENT_SECONDS, BARRIER, Backend
 from tenantshift.gateway.data.connection import LARGE_READ_BYTES, Connection
 from tenantshift.gateway.data.context import Context
-from tenantshift.gateway.data.errors import FatalError, ProtocolError, SqlState
+from tenantshift.gateway.data.errors import BackendError, FatalError, ProtocolError, SqlState
 from tenantshift.gateway.data.login import Login
 from tenantshift.gateway.data.messages import (
     BACKEND_KEY,
+    BIND,
     CLOSE,
     CLOSE_COMPLETE,
     COPY_DATA,
@@ -20,6 +21,7 @@ from tenantshift.gateway.data.messages import (
     FUNCTION_CALL,
     HEADER_BYTES,
     MAX_REQUEST_LENGTHS,
+    NOTIFICATION,
     PARSE,
     QUERY,
     READY_WHILE_IDLE,
@@ -35,8 +37,10 @@ from tenantshift.gateway.data.messages import (
 from tenantshift.gateway.data.parameters import SessionParameters
 from tenantshift.gateway.data.pools import Pool
 from tenantshift.gateway.data.relation_oids import RelationOids
+from tenantshift.gateway.data.session_state import SessionState
 from tenantshift.gateway.data.statements import MAX_STATEMENT_BYTES, StatementRegistry
 from tenantshift.gateway.data.tenant import Tenant
+from tenantshift.gateway.data.transfer import read_session_state
 from tenantshift.gateway.interface import TenantTarget, get_boot_time
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.gateways import PoolMode
@@ -48,6 +52,7 @@ TWO_PHASE_COMMIT_SECONDS = 0.5
 
 _BATCH_END_KINDS = frozenset((QUERY, SYNC, FUNCTION_CALL))
 _SIMPLE_KINDS = frozenset((QUERY, FUNCTION_CALL))
+_TEXT_KINDS = frozenset((QUERY, PARSE, FUNCTION_CALL))
 _COPY_KINDS = frozenset((COPY_DATA, COPY_DONE, COPY_FAIL))
 
 
@@ -73,10 +78,15 @@ class Session(Connection):
         self.cancel_key = b""
         self.is_greeted = False
         self.is_pinned = False
-        """Whether the client may have state that only its backend has."""
+        """Whether the client may have state that only its backend has, unless it has none now."""
         self.parameters = SessionParameters()
-        self.statements: StatementRegistry | None = None  # None if pinned from the start
-        self.relation_oids: RelationOids | None = None
+        self.statements = StatementRegistry()
+        self.relation_oids = RelationOids()
+        self.state: SessionState | None = None  # with `session` pooling
+        self.release: asyncio.Task[bool] | None = None  # while the backend is being probed
+        self.obstacle = ""
+        """The state that kept the session on its backend at the latest probe."""
+        self._probed_at = (-1, False)  # its `sent_batch_count`, and whether it was for a move
         self.prepared_at = 0.0  # of a `PREPARE TRANSACTION` that no statement has followed
         self.is_admitted = False  # to one transaction during a pause
         self.held_since: float | None = None
@@ -133,6 +143,8 @@ class Session(Connection):
 
     def _return_backend(self, is_reusable: bool) -> None:
         backend, self.last_backend = self.last_backend, None
+        if backend and self.release:
+            backend.abort()
         if backend is None or not (self.backend or (backend.owner is self and backend.is_pooled)):
             return
         self._detach_backend(backend)
@@ -149,8 +161,8 @@ class Session(Connection):
         backend.session = backend.peer = self
         if self.is_write_blocked:
             backend.update_reading()
-        if backend.target.pool_mode is PoolMode.SESSION:
-            self.is_pinned = True
+        if backend.target.pool_mode is PoolMode.SESSION and self.state is None:
+            self.is_pinned, self.state = True, SessionState()
 
     def _detach_backend(self, backend: Backend) -> None:
         self.backend = self.peer = backend.session = backend.peer = None
@@ -160,17 +172,72 @@ class Session(Connection):
             self.update_reading()
 
     def _release_idle_backend(self, backend: Backend) -> None:
-        statements = self.statements
-        if statements and not self.is_pinned and backend.is_reusable():
-            if statements.is_complete:
+        if not self.is_pinned and backend.is_reusable():
+            if not self.statements.is_complete:
+                self.is_pinned = True
+            elif self.statements.is_outdated:
+                self.release_backend()
+            else:
                 self._detach_backend(backend)
                 self._pool.release_backend(backend)
-            else:
-                self.is_pinned = True
+
+    def is_reclaimable(self, is_moving: bool = False) -> bool:
+        """Return whether `release_backend` may be called now, and may succeed."""
+        backend, state = self.backend, self.state
+        if not (backend and state and backend.is_reusable()):
+            return False
+        if state.scanner.obstacle:
+            self.obstacle = state.scanner.obstacle
+            return False
+        return self._probed_at < (backend.sent_batch_count, is_moving)
+
+    def release_backend(self, is_moving: bool = False) -> asyncio.Task[bool]:
+        """Read the session's state, and return its idle backend to the pool if all can be carried.
+
+        The task's result says whether it has. The session takes the backend again if it is still
+        there at its next transaction.
+        """
+        backend = self.backend
+        assert backend
+        self._detach_backend(backend)
+        self.release = self.context.start_task(self._probe_backend(backend, is_moving))
+        return self.release
+
+    async def _probe_backend(self, backend: Backend, is_moving: bool) -> bool:
+        try:
+            self.obstacle = await read_session_state(self, backend, is_moving)
+        except BackendError as error:
+            self.obstacle = f"state that could not be read ({error})"
+        except (FatalError, OSError):
+            backend.abort()
+        self.release = None
+        if backend.is_retired or self._is_ended:
+            backend.abort()
+            message = "the connection to the server has ended between two transactions"
+            self.end_with_error(FatalError(SqlState.ADMIN_SHUTDOWN, message))
+            return False
+        self.send_bytes(b"".join(build_message(NOTIFICATION, n) for n in backend.notifications))
+        backend.notifications.clear()
+        if is_released := not (self.obstacle or backend.buffer):
+            self._probed_at = (-1, False)
+            self._pool.release_backend(backend)
+        else:
+            self.is_pinned, self._probed_at = True, (backend.sent_batch_count, is_moving)
+            self._attach_backend(backend)
+            backend.flush_replies()
+        self.continue_requests()
+        return is_released
+
+    def build_departure_error(self) -> FatalError:
+        """Return the error of an idle session that cannot follow its tenant."""
+        reason = self.obstacle and f", and the session cannot follow because of {self.obstacle}"
+        message = f'database "{self.tenant.name}" is leaving its server{reason}; reconnect'
+        return FatalError(SqlState.ADMIN_SHUTDOWN, message)
 
     def is_busy(self) -> bool:
-        """Return whether a cutover now would interrupt a transaction."""
-        return bool(self.backend and not self.backend.is_idle()) or self._awaits_second_phase()
+        """Return whether a cutover now would interrupt a transaction or a probe."""
+        is_working = self.release or (self.backend and not self.backend.is_idle())
+        return bool(is_working) or self._awaits_second_phase()
 
     def is_idle_in_transaction(self) -> bool:
         backend = self.backend
@@ -188,13 +255,15 @@ class Session(Connection):
         """Leave the former primary, and end the session if it cannot continue on `target`."""
         if not self._is_relaying:
             return
-        if backend := self.backend:
+        if self.backend or self.release:
+            error = self.build_departure_error()
             # Only an idle session knows that its last statement has not been applied.
-            sqlstate = SqlState.ADMIN_SHUTDOWN if backend.is_idle() else SqlState.CONNECTION_FAILURE
-            message = f'database "{self.tenant.name}" has left its server; reconnect'
-            self.end_with_error(FatalError(sqlstate, message), is_backend_reusable=False)
+            if self.backend and not self.backend.is_idle():
+                message = f'database "{self.tenant.name}" has left its server; reconnect'
+                error = FatalError(SqlState.CONNECTION_FAILURE, message)
+            self.end_with_error(error, is_backend_reusable=False)
             return
-        if target and self.relation_oids and target.location.epoch != self._epoch:
+        if target and self.is_greeted and target.location.epoch != self._epoch:
             if target.location.types_epoch > self._epoch or not self.relation_oids.is_complete():
                 message = f'database "{self.tenant.name}" has moved and has other OIDs; reconnect'
                 self.end_with_error(FatalError(SqlState.ADMIN_SHUTDOWN, message))
@@ -264,16 +333,19 @@ class Session(Connection):
     def continue_after_replies(self, backend: Backend) -> None:
         if self.buffer:
             self.continue_requests()
-        if self.statements and self.backend is backend:
+        if not self.is_pinned and self.backend is backend:
             self._release_idle_backend(backend)
 
     def _relay_requests(self, data: bytes) -> None:
         backend, statements = self.backend, self.statements
+        scanner = self.state and self.state.scanner
         size, start = len(data), 0
         parts: list[bytes] = []
         offset, failure, probe = 0, None, b""
         if backend:
             offset, backend.unsent_bytes = backend.unsent_bytes, 0
+            if offset and scanner and scanner.stream_tail:
+                scanner.scan_part(data[:offset], is_last=offset <= size)
         is_held = is_terminated = False
         try:
             while offset + HEADER_BYTES <= size:
@@ -282,7 +354,8 @@ class Session(Connection):
                     raise ProtocolError(f"invalid message of type {kind} and length {length}")
                 end = offset + length + 1
                 if end > size:
-                    is_recorded = kind == PARSE and statements and length < MAX_STATEMENT_BYTES
+                    is_text = kind == PARSE or (kind == QUERY and scanner)
+                    is_recorded = is_text and length < MAX_STATEMENT_BYTES
                     required_bytes = length + 1 if is_recorded else min(length + 1, PREFIX_BYTES)
                     if size - offset < required_bytes:
                         self.required_bytes = required_bytes
@@ -292,7 +365,7 @@ class Session(Connection):
                 if backend is None or not backend.is_batch_open or backend.is_count_uncertain:
                     if is_held := not self._admit_request(kind):
                         break
-                    backend = self.backend
+                    backend, scanner = self.backend, self.state and self.state.scanner
                 assert backend
                 if backend.is_copy_in or backend.is_count_uncertain:
                     replacement = _follow_copy(backend, kind, data, offset, end)
@@ -308,12 +381,18 @@ class Session(Connection):
                     if backend.has_failed:  # The server skips it, and sends no ReadyForQuery.
                         offset = end
                         continue
-                if statements and kind in statements.inspected_kinds:
-                    if (oids := self.relation_oids) and oids.former_oids and kind in (QUERY, PARSE):
-                        oids.inspect_statement(data[offset:end])
+                if scanner:
+                    if kind in _TEXT_KINDS:
+                        body = data[offset + HEADER_BYTES : end]
+                        scanner.scan_message(kind, body, end > size, backend.is_batch_open)
+                    elif kind == BIND and scanner.setting_statements:
+                        scanner.scan_bind(data[offset + HEADER_BYTES : end])
+                if kind in statements.inspected_kinds:
+                    if self.relation_oids.former_oids and kind in (QUERY, PARSE):
+                        self.relation_oids.inspect_statement(data[offset:end])
                     prefix = statements.inspect_request(kind, data, offset, end, backend)
                     if is_held := prefix is None:
-                        probe = backend.start_probe()
+                        probe, statements.suffix = statements.suffix + backend.start_probe(), b""
                         break
                     if prefix:
                         parts += data[start:offset], prefix
@@ -346,7 +425,7 @@ class Session(Connection):
                 backend.send_bytes(b"".join((*parts, data[start:])) if parts else data)
             if probe:
                 backend.send_bytes(probe)
-            if statements and backend.sent_batch_count == backend.finished_batch_count:
+            if not self.is_pinned and backend.sent_batch_count == backend.finished_batch_count:
                 self._release_idle_backend(backend)
         if failure:
             self.end_with_error(failure, is_backend_reusable=False)
@@ -372,6 +451,9 @@ class Session(Connection):
         ):
             self._hold_transaction(is_waiting=False)
             return False
+        if self.release:
+            self._hold_transaction(is_waiting=False)
+            return False
         if backend is None:
             backend = self.last_backend
             if self.task or not (backend and backend.is_pooled and backend.owner is self):
@@ -386,7 +468,7 @@ class Session(Connection):
         return True
 
     def _hold_transaction(self, is_waiting: bool) -> None:
-        """With `is_waiting`, wait for a backend and its lease. Otherwise the tenant is paused."""
+        """With `is_waiting`, wait for a backend and its lease. Otherwise others will continue."""
         self.held_since = self.held_since or get_boot_time()
         if is_waiting and self.task is None:
             self.task = self.context.start_task(self._wait_for_backend())
@@ -410,11 +492,6 @@ class Session(Connection):
             self._release_idle_backend(self.backend)
 
     def _adopt_backend(self, pool: Pool, backend: Backend) -> None:
-        if backend.owner is not self:
-            if self.last_backend and self.last_backend.owner is self:
-                self.last_backend.owner = None
-            if self.statements:
-                self.statements.mark_backend_changed()
         backend.owner, backend.is_clean = self, False
         self._pool, self.last_backend = pool, backend
         self._attach_backend(backend)
@@ -426,8 +503,6 @@ class Session(Connection):
         self.is_greeted, self.is_admitted, self.held_since = True, False, None
         self._epoch = backend.target.location.epoch
         self.context.totals.login_count += 1
-        if not self.is_pinned:
-            self.statements, self.relation_oids = StatementRegistry(), RelationOids()
         self.cancel_key = self._register_cancel_key(self, backend.pid if self.is_pinned else None)
         key_message = build_message(BACKEND_KEY, self.cancel_key)
         acceptance = build_authentication(AuthenticationCode.OK)

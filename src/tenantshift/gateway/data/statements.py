@@ -1,12 +1,14 @@
 """Follows a client's prepared statements, so that they can be prepared again on another backend.
 
-A backend serves one client between two resets, so a statement keeps its name. It is prepared on a
-new backend just before the first message that names it. The schema may have changed meanwhile, so
-it gets its first parameter types, and its result columns are compared with the first ones.
+A backend serves one client between two resets, so a statement keeps its name. A new backend gets
+an empty placeholder for each name. So the server itself applies each deallocation and refuses each
+duplicate, and the gateway reads no SQL for that. The definition replaces its placeholder at the
+first use, with its first parameter types, and only if its result columns are still the same.
 """
 
 import re
 from collections import deque
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from tenantshift.gateway.data.backend import Backend
@@ -17,9 +19,14 @@ from tenantshift.gateway.data.messages import (
     DESCRIBE,
     HEADER_BYTES,
     MAX_NAME_BYTES,
+    OWN_STATEMENT,
     PARSE,
     QUERY,
-    build_message,
+    SYNC_MESSAGE,
+    build_close,
+    build_describe,
+    build_parse,
+    pack_type_oids,
     read_string,
 )
 
@@ -35,12 +42,14 @@ The gateway's own count too, and it adds one to most of a pipeline's Parse messa
 _ENTRY_OVERHEAD_BYTES = 200
 _DEFINING_KINDS = frozenset((QUERY, PARSE, DESCRIBE, CLOSE))
 _STATEMENT_TYPE = ord("S")
+_INTERNAL_TYPE_OID = 2281
+_PLACEHOLDER_TYPES = pack_type_oids([_INTERNAL_TYPE_OID] * 7)
+"""No real statement has these parameters, so an SQL `EXECUTE` of a placeholder fails."""
+_SYNTAX_PARAMETERS = {
+    b"client_encoding": re.compile(rb"[\x80-\xff]").search,
+    b"standard_conforming_strings": re.compile(rb"\\").search,
+}
 _find_names_and_types = re.compile(rb"([^\0]*)\0.{6}(.{10}).{2}", re.DOTALL).findall
-_match_deallocation = re.compile(
-    rb"\s*(?:/\*[^*]*\*/\s*)?"
-    rb'(?:DEALLOCATE\s+(?:PREPARE\s+)?|DISCARD\s+(?=ALL\b))(?:ALL\b|"([^"\0]+)"|(\w+))',
-    re.IGNORECASE,
-).match
 
 
 _Request = tuple[int, bytes | None, bytes, bool]
@@ -57,7 +66,7 @@ class _Description(NamedTuple):
     batch_index: int
     name: bytes
     is_injected: bool
-    is_replay: bool = False
+    is_check: bool = False  # of the name's placeholder, or of `OWN_STATEMENT` with its definition
 
 
 def _read_name(data: bytes, start: int, end: int) -> bytes:
@@ -69,6 +78,21 @@ def _get_cost(definition: bytes) -> int:
     return len(definition) + _ENTRY_OVERHEAD_BYTES if definition else 0
 
 
+def _split_definition(definition: bytes) -> tuple[bytes, bytes]:
+    """Return the text and the parameter types of a Parse message."""
+    _, text, types = definition[HEADER_BYTES:].split(b"\0", 2)
+    return text, types
+
+
+def _hash_result(fields: bytes) -> int:
+    return hash(tuple(_find_names_and_types(fields)))
+
+
+def _build_placeholder(name: bytes) -> bytes:
+    """Return the Parse of an empty query, which cannot fail unless `name` is in use."""
+    return build_parse(name, b"", _PLACEHOLDER_TYPES)
+
+
 class StatementRegistry:
     def __init__(self) -> None:
         self.requests: deque[_Request] = deque()
@@ -78,22 +102,81 @@ class StatementRegistry:
         self.inspected_kinds = _DEFINING_KINDS
         """The types of the requests that `inspect_request` must see."""
         self.suffix = b""
-        """The messages to send after the inspected one. The sender clears this."""
+        """The messages to send after the inspected one, or instead if it waits.
+
+        The sender clears this.
+        """
         self.is_complete = True
         """False once a named statement has not been recorded."""
+        self.is_outdated = False
+        """Whether SQL has prepared or deallocated a statement since `apply_listing`."""
+        self.has_syntax_changed = False
+        self.is_refusing = False
+        """Whether the next error stands for a statement whose result type has changed."""
         self._definitions: dict[bytes, bytes] = {}  # Parse messages, by name
         self._result_hashes: dict[bytes, int] = {}  # of each statement's first result columns
-        self._missing_names: set[bytes] = set()  # that the current backend lacks
-        self._changes: dict[bytes, int] = {}
-        """By missing name: the batch of an unanswered replay or Close, which an error can skip."""
-        self._is_deallocating = False
-        """Whether a `DEALLOCATE ALL` or `DISCARD ALL` may precede the next replay unanswered."""
+        self._sql_names: set[bytes] = set()  # that `PREPARE` has defined
+        self._missing_names: set[bytes] = set()  # whose definitions the current backend lacks
+        self._checked_hash: int | None = None  # of the result columns in an answered check
+        self._unnamed_batch_index = -1  # of the latest Parse or Close of the unnamed statement
         self._byte_count = 0
 
-    def mark_backend_changed(self) -> None:
-        self._missing_names = set(self._definitions)
+    def get_text(self, name: bytes) -> bytes:
+        definition = self._definitions.get(name)
+        return _split_definition(definition)[0] if definition else b""
+
+    def apply_parameter_change(self, parameter: bytes) -> None:
+        """Forget the definitions whose text would now have another meaning."""
+        if find_character := _SYNTAX_PARAMETERS.get(parameter):
+            self.has_syntax_changed = True
+            for name in [name for name in self._definitions if find_character(self.get_text(name))]:
+                self._forget_statement(name)
+                self.is_complete = self.is_complete and not name
+
+    def build_placeholders(self) -> bytes:
+        """Note a change of backend, and return the messages that the new one needs first."""
+        self._missing_names, self._unnamed_batch_index = set(self._definitions), -1
         if self._missing_names:
             self.inspected_kinds = _DEFINING_KINDS | {BIND}
+        return b"".join(_build_placeholder(name) for name in self._definitions if name)
+
+    async def replay_executable_statements(self, backend: Backend, includes_all: bool) -> None:
+        """Replace the placeholders that an SQL `EXECUTE` may name, which the gateway does not see.
+
+        A definition that fails, or has another result now, keeps its placeholder.
+        """
+        names = list((self._missing_names if includes_all else self._sql_names) - {b""})
+        if not names:
+            return
+        batches = (
+            build_close(name) + self._definitions[name] + build_describe(name) + SYNC_MESSAGE
+            for name in names
+        )
+        replies, repairs = await backend.exchange_batches(b"".join(batches), len(names)), b""
+        for name, reply in zip(names, replies, strict=True):
+            result_hash = _hash_result(reply.result_fields)
+            if reply.error or self._result_hashes.get(name, result_hash) != result_hash:
+                repairs += build_close(name) + _build_placeholder(name)
+            else:
+                self._missing_names.remove(name)
+        if repairs:
+            await backend.run_batches(repairs + SYNC_MESSAGE, 1)
+
+    def apply_listing(self, names: Collection[bytes], definitions: Mapping[bytes, bytes]) -> None:
+        """Adopt the backend's list of its named statements.
+
+        `definitions` has a Parse message for each that `PREPARE` has defined, or nothing if its
+        text is unknown.
+        """
+        for name in (self._definitions.keys() - names - {b""}) | definitions.keys():
+            self._forget_statement(name)
+        for name, definition in definitions.items():
+            if definition and self._byte_count + _get_cost(definition) <= MAX_TOTAL_BYTES:
+                self._definitions[name] = definition
+                self._byte_count += _get_cost(definition)
+                self._sql_names.add(name)
+        self.is_complete = all(name in self._definitions for name in names)
+        self.is_outdated = False
 
     def forget_statements(self) -> None:
         """Apply `DEALLOCATE ALL` or `DISCARD ALL`, which keep the unnamed statement."""
@@ -115,27 +198,19 @@ class StatementRegistry:
             self.inspected_kinds = _DEFINING_KINDS
         elif kind == PARSE:
             name = _read_name(data, start, end)
-            # The server must refuse a duplicate name.
-            prefix = self._replay_statement(name, backend) if name else self._drop_unnamed(backend)
-            if prefix is None:
-                return None
-            prefix += self._inspect_text(data, data.index(0, start) + 1, end, batch_index)
+            prefix = b"" if name else self._drop_unnamed(backend)
             self._add_parse(name, data[offset:end] if end <= len(data) else b"", batch_index)
             return prefix
         elif kind == QUERY:
             if b"" in self._definitions:  # A Query destroys the unnamed statement.
                 self._forget_statement(b"")
-            prefix = self._inspect_text(data, start, end, batch_index)
             if self.requests:  # An unanswered Parse may still define it.
                 self._add_request((batch_index, b"", b"", False))
-            return prefix
         elif kind in (DESCRIBE, CLOSE):
             is_statement = start < end and data[start] == _STATEMENT_TYPE
             subject = _read_name(data, start + 1, end) if is_statement else None
             if kind == DESCRIBE:
                 return b"" if subject is None else self._add_describe(subject, backend)
-            if subject is not None and not self._reserve_change(subject, batch_index):
-                return None
             prefix = self._drop_unnamed(backend) if subject == b"" else b""
             self._add_request((batch_index, subject, b"", False))
             return prefix
@@ -145,12 +220,8 @@ class StatementRegistry:
         """Apply a ParseComplete or CloseComplete. Return whether the client must not see it."""
         if not self.requests:
             return False
-        _, name, definition, is_injected = self._pop_request()
-        if name is None:
-            return is_injected
-        if is_injected:
-            self._missing_names.discard(name)
-        else:
+        _, name, definition, is_injected = self.requests.popleft()
+        if name is not None:
             self._forget_statement(name)
             if definition:
                 self._definitions[name] = definition
@@ -160,25 +231,24 @@ class StatementRegistry:
         """Apply a ParameterDescription. Return whether the client must not see it."""
         if not self.descriptions:
             return False
-        self.described = _, name, is_injected, is_replay = self.descriptions.popleft()
-        if (definition := self._definitions.get(name)) and not is_replay:
-            query_end = definition.index(0, definition.index(0, HEADER_BYTES) + 1) + 1
-            self._definitions[name] = build_message(
-                PARSE, definition[HEADER_BYTES:query_end] + body
-            )
+        self.described = _, name, is_injected, is_check = self.descriptions.popleft()
+        if is_check:
+            if name != OWN_STATEMENT and body != _PLACEHOLDER_TYPES:  # SQL has redefined it.
+                self._forget_statement(name)
+        elif definition := self._definitions.get(name):
+            self._definitions[name] = build_parse(name, _split_definition(definition)[0], body)
             self._byte_count += len(self._definitions[name]) - len(definition)
         return is_injected
 
-    def check_result_types(self, fields: bytes) -> bool:
+    def record_result_types(self, fields: bytes) -> bool:
         """Apply the reply that ends `described`. Return whether the client must not see it."""
         assert self.described
-        (_, name, is_injected, is_replay), self.described = self.described, None
-        if name in self._definitions:
-            result_hash = hash(tuple(_find_names_and_types(fields)))
-            if is_replay and self._result_hashes.get(name, result_hash) != result_hash:
-                message = "the result type of a prepared statement has changed; reconnect"
-                raise FatalError(SqlState.CONNECTION_FAILURE, message)
-            self._result_hashes[name] = result_hash
+        (_, name, is_injected, is_check), self.described = self.described, None
+        if not is_check:
+            if name in self._definitions:
+                self._result_hashes[name] = _hash_result(fields)
+        elif name == OWN_STATEMENT:
+            self._checked_hash = _hash_result(fields)
         return is_injected
 
     def discard_requests(self, finished_batch_count: int) -> None:
@@ -188,24 +258,19 @@ class StatementRegistry:
             self.descriptions.popleft()
         is_skipped = False  # Only the first unanswered request can have reached the server.
         while self.requests and self.requests[0][0] < finished_batch_count:
-            _, name, definition, is_injected = self._pop_request()
+            _, name, definition, _ = self.requests.popleft()
             self._byte_count -= _get_cost(definition)
             # A Query or a failed Parse destroys the unnamed statement.
-            if name == b"" and not (is_injected or is_skipped):
+            if name == b"" and not is_skipped:
                 self._forget_statement(name)
             is_skipped = True
-
-    def _pop_request(self) -> _Request:
-        batch_index, name, _, _ = request = self.requests.popleft()
-        if self._changes and name is not None and self._changes.get(name) == batch_index:
-            del self._changes[name]
-        return request
 
     def _forget_statement(self, name: bytes) -> None:
         if definition := self._definitions.pop(name, None):
             self._byte_count -= _get_cost(definition)
             self._result_hashes.pop(name, None)
             self._missing_names.discard(name)
+            self._sql_names.discard(name)
 
     def _check_unanswered_count(self) -> None:
         if len(self.requests) + len(self.descriptions) >= MAX_UNANSWERED_COUNT:
@@ -222,22 +287,16 @@ class StatementRegistry:
             self.descriptions.append(_Description(backend.sent_batch_count, name, False))
         return prefix
 
-    def _reserve_change(self, name: bytes, batch_index: int) -> bool:
-        """Return False if `name` is missing, and an earlier batch's change of it is unanswered."""
-        is_missing = name in self._missing_names
-        return not is_missing or self._changes.setdefault(name, batch_index) == batch_index
-
-    def _drop_unnamed(self, backend: Backend) -> bytes | None:
-        """Return the messages to send before a Parse or Close of the unnamed statement, or None.
+    def _drop_unnamed(self, backend: Backend) -> bytes:
+        """Return the messages to send before a Parse or Close of the unnamed statement.
 
         Within a batch, a placeholder's reply shows that no earlier error has skipped the message.
         """
+        self._unnamed_batch_index = backend.sent_batch_count
         if not backend.is_batch_open:
             self._forget_statement(b"")
-        elif not self._reserve_change(b"", backend.sent_batch_count):
-            return None
         elif self.requests or b"" in self._definitions:
-            return self._inject_placeholder(b"", backend.sent_batch_count)
+            return self._inject_parse(_build_placeholder(b""), backend)
         return b""
 
     def _add_parse(self, name: bytes, definition: bytes, batch_index: int) -> None:
@@ -249,41 +308,56 @@ class StatementRegistry:
             definition, self.is_complete = b"", self.is_complete and not name
         self._add_request((batch_index, name, definition, False))
         if name and definition:  # pgjdbc describes only a portal, and relies on that later.
-            self.suffix = self._inject_describe(name, batch_index, is_replay=False)
+            self.suffix = self._inject_describe(name, batch_index, is_check=False)
 
     def _replay_statement(self, name: bytes, backend: Backend) -> bytes | None:
-        if name not in self._missing_names:
+        """Return the messages that define a missing `name`, or None while a check is unanswered."""
+        checked_hash = self._checked_hash
+        is_replaced = not name and self._unnamed_batch_index == backend.sent_batch_count
+        if name not in self._missing_names or is_replaced:
+            self._checked_hash = None
             return b""
-        if name and self._is_deallocating:
-            if not backend.has_known_outcome():
-                return None
-            self._is_deallocating = False
-        batch_index = backend.sent_batch_count
-        if name in self._changes:
-            return b"" if self._changes[name] == batch_index else None
-        self._changes[name] = batch_index
-        self._add_request((batch_index, name, b"", True))
-        if name not in self._result_hashes:
-            return self._definitions[name]
-        return self._definitions[name] + self._inject_describe(name, batch_index, is_replay=True)
-
-    def _inject_describe(self, name: bytes, batch_index: int, is_replay: bool) -> bytes:
-        self.descriptions.append(_Description(batch_index, name, True, is_replay))
-        return build_message(DESCRIBE, b"S%s\0" % name)
-
-    def _inspect_text(self, data: bytes, start: int, end: int, batch_index: int) -> bytes:
-        """Give a `DEALLOCATE` something to remove, and note a deallocation of all statements."""
-        if not (match := _match_deallocation(data, start, end)):
+        if not backend.has_known_outcome():
+            return None
+        self._checked_hash = None
+        if backend.has_failed:  # The server skips the client's message.
             return b""
-        if match.lastindex is None:
-            self._is_deallocating = True
-            return b""
-        name = match[1] or match[2].lower()
-        needs_placeholder = name in self._missing_names and name not in self._changes
-        self._forget_statement(name)
-        return self._inject_placeholder(name, batch_index) if needs_placeholder else b""
+        if checked_hash is None:
+            self.suffix = self._inject_check(name, backend)
+            return None
+        if self._result_hashes.get(name, checked_hash) != checked_hash:
+            self.is_refusing = True
+            return build_describe(OWN_STATEMENT)  # It fails, and so aborts the transaction.
+        self._missing_names.remove(name)
+        definition = self._definitions[name]
+        return self._inject_close(name, backend) + self._inject_parse(definition, backend)
 
-    def _inject_placeholder(self, name: bytes, batch_index: int) -> bytes:
-        """Return the Parse of an empty query, which cannot fail."""
-        self._add_request((batch_index, None, b"", True))
-        return build_message(PARSE, name + b"\0\0\0\0")
+    def _inject_check(self, name: bytes, backend: Backend) -> bytes:
+        """Return messages that fail as a use of `name` would, and that describe its definition."""
+        batch_index, (text, types) = (
+            backend.sent_batch_count,
+            _split_definition(self._definitions[name]),
+        )
+        backend.is_batch_open, backend.last_request_kind = True, CLOSE
+        return b"".join(
+            (
+                self._inject_describe(name, batch_index, is_check=True) if name else b"",
+                self._inject_close(OWN_STATEMENT, backend),
+                self._inject_parse(build_parse(OWN_STATEMENT, text, types), backend),
+                self._inject_describe(OWN_STATEMENT, batch_index, is_check=True),
+                self._inject_close(OWN_STATEMENT, backend),
+            )
+        )
+
+    def _inject_describe(self, name: bytes, batch_index: int, is_check: bool) -> bytes:
+        self.descriptions.append(_Description(batch_index, name, True, is_check))
+        return build_describe(name)
+
+    def _inject_parse(self, message: bytes, backend: Backend) -> bytes:
+        self._add_request((backend.sent_batch_count, None, b"", True))
+        return message
+
+    def _inject_close(self, name: bytes, backend: Backend) -> bytes:
+        self._add_request((backend.sent_batch_count, None, b"", True))
+        backend.sent_close_count += 1
+        return build_close(name)

@@ -7,7 +7,9 @@ from typing import TYPE_CHECKING
 from tenantshift.concurrency.tasks import discard_future
 from tenantshift.gateway.data.backend import Backend
 from tenantshift.gateway.data.context import Context
+from tenantshift.gateway.data.database_code import DatabaseCode
 from tenantshift.gateway.data.errors import FatalError, SqlState
+from tenantshift.gateway.data.hidden_state import find_sequence_read
 from tenantshift.gateway.data.login import Login
 from tenantshift.gateway.data.pools import Pool
 from tenantshift.gateway.interface import Admission, TenantTarget, get_boot_time
@@ -20,6 +22,8 @@ if TYPE_CHECKING:
 POLL_INTERVAL_SECONDS = 0.001
 DEPENDENCY_INTERVAL_SECONDS = 0.05
 """Time after which a pause suspects that an open transaction's client waits for a held session."""
+SEQUENCE_READ_SECONDS = 0.025
+"""Time for which a pause awaits a `currval` or `lastval`, whose value cannot be carried."""
 
 
 def _is_same_primary(old: DatabaseLocation, new: DatabaseLocation) -> bool:
@@ -36,6 +40,7 @@ class Tenant:
         """Increases whenever the backends are closed because of another copy or primary."""
         self.sessions: set[Session] = set()
         self.pools: dict[str, Pool] = {}  # by role
+        self.code = DatabaseCode()
         self.cancellation_count = 0  # of those in progress
         self.is_paused = False
         self.is_draining = False
@@ -45,6 +50,7 @@ class Tenant:
         self._admissions: dict[tuple[str, str, bool], asyncio.Task[Admission]] = {}
         self._stalled_sessions: set[Session] = set()
         self._admitted_at = 0.0
+        self._has_admitted_sequence_reads = False
 
     def list_backends(self) -> Iterator[Backend]:
         for pool in (*self.pools.values(), *self._closed_pools):
@@ -122,16 +128,50 @@ class Tenant:
                     session.admit_transaction()
                 elif session.prepared_at:
                     session.continue_requests()
-            while any(session.is_busy() for session in self.sessions):
-                if get_boot_time() >= deadline:
-                    return False
-                self._admit_dependencies()
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            return True
+            if not await self._wait_until_idle(deadline):
+                return False
+            await self._admit_sequence_reads()
+            while await self._wait_until_idle(deadline):
+                if not await self.release_backends(deadline, is_moving=True):
+                    return True
+            return False
         finally:
             self.is_draining = False
             for session in self.sessions:
                 session.is_admitted = False
+
+    async def release_backends(self, deadline: float, is_moving: bool) -> bool:
+        """Probe the idle sessions, and return whether there were any."""
+        sessions = [session for session in self.sessions if session.is_reclaimable(is_moving)]
+        if releases := [session.release_backend(is_moving) for session in sessions]:
+            await asyncio.wait(releases, timeout=deadline - get_boot_time())
+        return bool(releases)
+
+    async def _wait_until_idle(self, deadline: float) -> bool:
+        while any(session.is_busy() for session in self.sessions):
+            if get_boot_time() >= deadline:
+                return False
+            self._admit_dependencies()
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        return True
+
+    async def _admit_sequence_reads(self) -> None:
+        """Let a client read the key that its last statement has generated, once for each pause."""
+        if self._has_admitted_sequence_reads:
+            return
+        self._has_admitted_sequence_reads = True
+        deadline, is_expected = get_boot_time() + SEQUENCE_READ_SECONDS, True
+        while is_expected and get_boot_time() < deadline:
+            is_expected = False
+            for session in list(self.sessions):
+                if session.state and session.backend:
+                    if session.held_since is None:
+                        is_expected |= session.state.scanner.reads_sequences
+                    elif find_sequence_read(session.buffer.lower()):
+                        session.admit_transaction()
+                        is_expected = True
+            if is_expected:
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     def _admit_dependencies(self) -> None:
         """Let held sessions run one transaction while an open transaction waits for its client.
@@ -149,7 +189,7 @@ class Tenant:
                     session.admit_transaction()
 
     def resume(self) -> None:
-        self.is_paused = False
+        self.is_paused = self._has_admitted_sequence_reads = False
         self._stalled_sessions.clear()
         for session in list(self.sessions):
             session.continue_requests()

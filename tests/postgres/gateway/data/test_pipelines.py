@@ -44,13 +44,7 @@ def assert_replies(start_proxy, steps):
         (build_statement("DEALLOCATE ALL") + NAMED_EXECUTION, "12C" + UNKNOWN_STATEMENT),
         (build_query("DEALLOCATE ALL invalid") + NAMED_EXECUTION, "E(42601)Z2DCZ"),
         (build_parse("DEALLOCATE ALL") + NAMED_EXECUTION, "12DCZ"),
-        pytest.param(
-            build_query("SELECT; DEALLOCATE ALL") + NAMED_EXECUTION,
-            "TDCCZ" + UNKNOWN_STATEMENT,
-            marks=pytest.mark.xfail(
-                reason="gateway-data-plane", raises=AssertionError, strict=True
-            ),
-        ),
+        (build_query("SELECT; DEALLOCATE ALL") + NAMED_EXECUTION, "TDCCZ" + UNKNOWN_STATEMENT),
     ],
     ids=["next batch", "redefinition", "same batch", "failed", "not executed", "second statement"],
 )
@@ -58,7 +52,6 @@ def test_request_behind_a_deallocation_of_all_statements(start_proxy, messages, 
     assert_replies(start_proxy, [(NAMED_PARSE + SYNC, "1Z"), (messages + SYNC, expected)])
 
 
-@pytest.mark.xfail(reason="gateway-data-plane", raises=AssertionError, strict=True)
 def test_failed_deallocation_keeps_its_statement(start_proxy):
     steps = [
         (NAMED_PARSE + SYNC, "1Z"),
@@ -138,9 +131,7 @@ def test_small_replies_to_a_client_that_does_not_read_are_not_accumulated(proxy)
     assert [client.read_until() for _ in range(query_count)] == ["TDCZ"] * query_count
 
 
-@pytest.mark.xfail(reason="gateway-data-plane", raises=AssertionError, strict=True)
 def test_invalid_redefinition_in_an_aborted_transaction_is_a_syntax_error(start_proxy):
-    """The replay of the earlier definition fails first, with SQLSTATE 25P02."""
     messages = build_query("BEGIN; SELECT 1 / 0") + build_parse("invalid", "named") + SYNC
     steps = [
         (NAMED_PARSE + SYNC, "1Z"),

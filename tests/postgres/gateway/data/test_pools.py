@@ -56,7 +56,6 @@ def test_session_gets_a_new_backend(proxy):
     assert fetch_value(second, "SHOW application_name") == "web"
 
 
-@pytest.mark.xfail(reason="M17", raises=psycopg.errors.InvalidParameterValue, strict=True)
 def test_client_sets_temp_buffers_after_another_has_used_a_temporary_table(proxy):
     tenant = proxy.create_tenant("transaction")
     first, second = proxy.connect(tenant), proxy.connect(tenant)
@@ -268,11 +267,11 @@ def test_replayed_statement_keeps_the_types_that_its_client_was_told(proxy):
     assert client.read_until() == "2CZ"
     assert fetch_value(other, "TABLE note") == 7
     client.send_messages(build_execution("read"), SYNC)
-    assert client.read_until() == "E(08006)"
+    assert client.read_until() == "E(0A000)Z"
 
 
 @pytest.mark.parametrize("change", ["ALTER id TYPE real", "RENAME id TO other"])
-def test_changed_result_ends_a_client_that_never_described_its_statement(proxy, change):
+def test_changed_result_fails_a_statement_that_its_client_never_described(proxy, change):
     """pgjdbc describes only the first portal."""
     tenant = proxy.create_tenant()
     client, other = proxy.connect_wire_client(tenant), proxy.connect(tenant)
@@ -280,4 +279,4 @@ def test_changed_result_ends_a_client_that_never_described_its_statement(proxy, 
     assert client.read_until() == "12CZ"
     other.execute(f"ALTER TABLE note {change}")
     client.send_messages(build_execution("read"), SYNC)
-    assert client.read_until() == "E(08006)"
+    assert client.read_until() == "E(0A000)Z"

@@ -1,0 +1,255 @@
+"""Finds, in SQL text, the session state that no query of the server can list.
+
+`pg_settings` omits a custom setting such as `app.user_id`, but `current_setting` reads it by name.
+So this collects a superset of the names that a text can set. It also matches inside strings and
+comments, because that covers function bodies, and a spurious name is harmless. Text that can
+compute a name is an obstacle to a transfer. See journal/design/session-transfer.md.
+"""
+
+import re
+import struct
+
+from tenantshift.gateway.data.messages import FUNCTION_CALL, PARSE
+from tenantshift.gateway.data.sql_text import (
+    find_keyword_ends,
+    list_block_bodies,
+    remove_comments,
+    unquote_string,
+)
+
+MAX_NAME_COUNT = 1000
+STREAM_OVERLAP_BYTES = 4096
+"""The end of each part of a streamed message is scanned again with the next part."""
+
+# All patterns apply to lowercase text. A nested or long comment ends a gap.
+_GAP = rb"(?:\s|--[^\n\r]{0,1000}+(?![^\n\r])|/\*(?:[^*/]|\*(?!/)|/(?!\*)){0,1000}+\*/)*+"
+_WORD = rb"[\w$\x80-\xff]"
+_NAME_PART = rb'(?:"[^"]{1,200}+"|%s{1,200}+)' % _WORD
+_STRING = rb"(?:'(?:[^']|'')*+'|\$(?P<tag>\w*)\$(?s:.){0,10000}?\$(?P=tag)\$)"
+_FLAT_TEXT = rb"(?:[^'()\"$/-]|'[^'\\]*+'|\"[^\"]*+\"|\$\d|/(?!\*)|-(?!-))"
+_ARGUMENTS = rb"(?:%s|\((?:%s|\(%s*+\))*+\))" % (_FLAT_TEXT, _FLAT_TEXT, _FLAT_TEXT)
+_CAST = rb"(?:\s*+::\s*+(?:text|varchar|character varying))*+"
+
+KEYWORD_PATTERN = (
+    rb"set|execute|language|u&\"|currval|lastval|dblink_|_to_xml|ts_stat|ts_rewrite|crosstab"
+    rb"|pg_prepared_s|[\s/]e'"
+)
+"""Text without a match needs no scan."""
+
+_has_keyword = re.compile(KEYWORD_PATTERN).search
+_find_assignments = re.compile(
+    rb"set(?<!%(word)sset)(?!%(word)s)%(gap)s(?:(?:session|local)\b%(gap)s(?!\.))?"
+    rb"(?:(?P<comment>--|/\*)|(?P<name>%(part)s(?:%(gap)s\.%(gap)s%(part)s)*+)%(gap)s"
+    rb"(?:(?P<late_comment>(?:\.%(gap)s)?(?:--|/\*))|=|to\b|from\b))"
+    % {b"word": _WORD, b"gap": _GAP, b"part": _NAME_PART}
+).finditer
+_remove_punctuation = re.compile(rb'"|(?=\s|--|/\*)%s' % _GAP).sub
+_find_calls = re.compile(
+    rb"set_config(?<!as set_config)\b\"?%(gap)s(?:\(%(gap)s(?:"
+    rb"e?'+(?P<name>[\w$.]*+)'+%(cast)s\s*+,"
+    rb"|(?P<local>%(arguments)s{1,2000}?,\s*+true\s*+\))"
+    rb"|(?P<parameter>\$\d+%(cast)s\s*+,)))?"
+    % {b"gap": _GAP, b"cast": _CAST, b"arguments": _ARGUMENTS}
+).finditer
+_find_read_names = re.compile(rb"current_setting\"?\s*+\(\s*+e?'+([\w$.]++)'").findall
+_find_opaque_call = re.compile(
+    rb"\b(?:setseed|dblink_connect\w*|ts_rewrite)\b|u&\""
+    rb"|\b(?:query_to_xml\w*|ts_stat|crosstab\d?)\"?\s*+\((?!\s*+%s\s*+[,)])" % _STRING
+).search
+_find_block_hint = re.compile(rb"\bdo(?!%s)%s(?:language|[$']|e'|/\*|--)" % (_WORD, _GAP)).search
+_find_execution_hints = re.compile(rb"\bexecute\b").finditer
+_match_static_execution = re.compile(
+    rb"\s++(?:function|procedure)\s++[\w.\"]++\s*+\(|\s++on\s"  # in CREATE TRIGGER or GRANT
+).match
+_match_format = re.compile(
+    rb"\s*+format\s*+\(\s*+(?P<string>%s)\s*+(?:,%s*+)?\)" % (_STRING, _ARGUMENTS)
+).match
+_match_operand = re.compile(
+    rb"\s*+(?:(?P<string>%s)|(?P<name>[\w.]++)(?:\s*+\(%s*+\))?)(?:::\w++)?\s*+(?P<operator>\|\|)?"
+    % (_STRING, _ARGUMENTS)
+).match
+_SUBSTITUTIONS = {b"quote_ident": b"%i", b"quote_literal": b"%l", b"quote_nullable": b"%l"}
+_replace_unquoted_names = re.compile(
+    rb"(?<=[\w.])%[\d$]*+s|%[\d$]*+s(?=[\w.])"
+    rb"|\b(into|update|table|exists|truncate|sequence|schema|index|view)(\s++)%[\d$]*+s"
+).sub
+_match_execution_end = re.compile(rb"\s*+(?:;|(?:into|using|loop)\b)").match
+_IDENTIFIER_VALUE = rb"%[\d$]*+i"
+_remove_table_names = re.compile(
+    rb"\b(?:into|on|table|exists|references|only|copy|view)\s++(?:[\w.\"]|%s)++" % _IDENTIFIER_VALUE
+).sub
+_find_computed_part = re.compile(
+    rb"%%[\d$*-]*+s|%s[\w\"]*+\s*+\(" % _IDENTIFIER_VALUE  # Unquoted text, or a function's name
+    + rb"|(?:^|;)\s*+(?:[%/-]|do\b|set\s++(?:session\s++)?[\w.\"]*+%)"
+).search
+find_sequence_read = re.compile(rb"(?:currval|lastval)\b").search
+_find_statement_use = re.compile(
+    rb"(?:^|[;)]|\*/|\n|\b(?:as|analyze|explain|verbose))\s*+execute\b|pg_prepared_statements"
+).search
+_match_query = re.compile(rb"%s(?:select|with)\b" % _GAP).match
+_match_name = re.compile(rb"(?!\d)%s++(?:\.(?!\d)%s++)++|seed" % (_WORD, _WORD)).fullmatch
+_STATEFUL_FUNCTION_OIDS = (struct.pack("!I", 2078), struct.pack("!I", 1599))  # set_config, setseed
+_unpack_count = struct.Struct("!H").unpack_from
+_unpack_length = struct.Struct("!i").unpack_from
+
+_COMPUTED_NAME = "SQL that can compute the name of a setting"
+
+
+def _read_template(code: bytes, offset: int) -> bytes | None:
+    """Return the expression at `offset` as a template for `format`, if it is one.
+
+    An unquoted value in the position of a name counts as a name.
+    """
+    if match := _match_format(code, offset):
+        template, offset = unquote_string(match["string"]), match.end()
+    else:
+        parts = []
+        while match := _match_operand(code, offset):
+            string, offset = match["string"], match.end()
+            value = unquote_string(string) if string else _SUBSTITUTIONS.get(match["name"], b"%s")
+            parts.append(value)
+            if not match["operator"]:
+                break
+        template = b"".join(parts)
+    is_complete = _match_execution_end(code, offset)
+    return _replace_unquoted_names(rb"\1\2%i", template) if is_complete else None
+
+
+class TextFindings:
+    """What the scanned texts can have done to a session."""
+
+    def __init__(self) -> None:
+        self.names: set[bytes] = set()  # of custom settings
+        self.obstacle = ""
+        """Describes the first text that can create state which cannot be carried."""
+        self.reads_sequences = False  # with `currval` or `lastval`
+
+    def scan_text(self, text: bytes, allows_parameters: bool = False) -> bool:
+        """Return whether lowercase `text` passes a parameter as the name to `set_config`."""
+        uses_parameter = False
+        for match in _find_assignments(text):
+            if match.lastgroup != "name":
+                self.add_obstacle("a SET with a nested or long comment")
+            else:
+                self._add_name(_remove_punctuation(b"", match["name"]))
+        for match in _find_calls(text):
+            if match["name"] is not None:
+                self._add_name(match["name"])
+            elif match["parameter"] and allows_parameters:
+                uses_parameter = True
+            elif not match["local"]:
+                self.add_obstacle(_COMPUTED_NAME)
+        for name in _find_read_names(text):  # A function that has set it may no longer exist.
+            self._add_name(name)
+        if call := _find_opaque_call(text):
+            self.add_obstacle(f"a use of {call[0].rstrip(b' (').decode()}")
+        self.reads_sequences = self.reads_sequences or bool(find_sequence_read(text))
+        return uses_parameter
+
+    def scan_code(self, code: bytes, includes_executions: bool) -> None:
+        """Scan a lowercase function body.
+
+        An `EXECUTE` is harmless only with a template whose values are names or literals.
+        """
+        # The end of such a string depends on `standard_conforming_strings`.
+        if b"\\'" in code:
+            offsets = [match.end() for match in _find_execution_hints(code)]
+        else:
+            code = remove_comments(code)
+            offsets = find_keyword_ends(code, b"execute") if b"execute" in code else []
+        self.scan_text(code)
+        for offset in offsets if includes_executions else ():
+            if not _match_static_execution(code, offset):
+                template = _read_template(code, offset)
+                if not template or _find_computed_part(_remove_table_names(b"table", template)):
+                    self.add_obstacle("an EXECUTE of computed SQL")
+                    return
+                self.scan_text(template)
+
+    def add_names(self, names: set[bytes]) -> None:
+        for name in names:
+            self._add_name(name)
+
+    def add_obstacle(self, obstacle: str) -> None:
+        self.obstacle = self.obstacle or obstacle
+
+    def _add_name(self, name: bytes) -> None:
+        if name == b"seed":
+            self.add_obstacle("a seed for random()")
+        elif b"." not in name:
+            pass  # `pg_settings` lists it.
+        elif len(self.names) >= MAX_NAME_COUNT or not name.isascii():
+            self.add_obstacle(f"over {MAX_NAME_COUNT} custom settings, or a non-ASCII name of one")
+        else:
+            self.names.add(name)
+
+
+class RequestScanner(TextFindings):
+    """Scans the messages of one client."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.executes_statements = False
+        """Whether the client's SQL has named a prepared statement or their view."""
+        self.setting_statements: set[bytes] = set()
+        """The prepared statements whose parameters can be the names of settings."""
+        self.stream_tail = b""
+        """The end of the latest part of a streamed text, if it continues."""
+
+    def may_execute_statements(self, held_requests: bytearray) -> bool:
+        text = held_requests.lower()
+        return self.executes_statements or b"execute" in text or b"pg_prepared_s" in text
+
+    def scan_message(self, kind: int, body: bytes, is_streamed: bool, may_be_skipped: bool) -> None:
+        """Apply a Query, Parse or FunctionCall. With `is_streamed`, `body` is its first part."""
+        if self.setting_statements and body.startswith(b"\0") and not may_be_skipped:
+            self.setting_statements.discard(b"")
+        if kind == FUNCTION_CALL:
+            if body.startswith(_STATEFUL_FUNCTION_OIDS):
+                self.add_obstacle(_COMPUTED_NAME)
+        elif is_streamed:
+            self.scan_part(body, is_last=False)
+        elif _has_keyword(text := body.lower()) and not self.obstacle:
+            query = text.split(b"\0", 2)[kind == PARSE and b"\0" in text]
+            if self._scan_query(query, kind == PARSE and bool(_match_query(query))):
+                self.setting_statements.add(body.partition(b"\0")[0])
+            count = len(self.setting_statements)
+            if count > MAX_NAME_COUNT or (count and self.executes_statements):
+                self.add_obstacle(_COMPUTED_NAME)
+
+    def scan_part(self, part: bytes, is_last: bool) -> None:
+        text = self.stream_tail + part.lower()
+        self.stream_tail = b"" if is_last else text[-STREAM_OVERLAP_BYTES:]
+        if _find_block_hint(text):
+            self.add_obstacle("a DO block in a very large query")
+        elif _has_keyword(text):
+            self.scan_text(text)
+
+    def scan_bind(self, body: bytes) -> None:
+        """Record the parameters that have the form of a custom setting's name."""
+        try:
+            _, statement, rest = body.split(b"\0", 2)
+            if statement not in self.setting_statements:
+                return
+            offset = 2 + 2 * _unpack_count(rest)[0]
+            (count,), offset = _unpack_count(rest, offset), offset + 2
+            for _ in range(count):
+                length = max(0, _unpack_length(rest, offset)[0])
+                offset += 4 + length
+                if offset > len(rest):
+                    raise ValueError("the message is streamed")
+                value = rest[offset - length : offset].lower()
+                if _match_name(value):
+                    self._add_name(value)
+        except (ValueError, struct.error):
+            self.add_obstacle(_COMPUTED_NAME)
+
+    def _scan_query(self, query: bytes, allows_parameters: bool) -> bool:
+        if _find_block_hint(query):
+            for body in list_block_bodies(query):
+                if body is None:
+                    self.add_obstacle("a DO block in another language, or with escapes")
+                else:
+                    self.scan_code(body, includes_executions=True)
+        self.executes_statements = self.executes_statements or bool(_find_statement_use(query))
+        return self.scan_text(query, allows_parameters)

@@ -1,0 +1,123 @@
+"""Reads a session's state from its backend, and gives it to another backend.
+
+The backend is asked for every kind of state that it can list. See `hidden_state` for the rest, and
+journal/design/session-transfer.md.
+"""
+
+from collections import defaultdict
+
+from tenantshift.gateway.data.backend import Backend
+from tenantshift.gateway.data.hidden_state import RequestScanner, TextFindings
+from tenantshift.gateway.data.messages import (
+    OWN_STATEMENT,
+    build_own_statement,
+    build_parse,
+    pack_type_oids,
+)
+from tenantshift.gateway.data.sql_text import find_prepared_query
+from tenantshift.gateway.data.statements import MAX_STATEMENT_BYTES, StatementRegistry
+
+# It precedes the probe's own `SET LOCAL search_path`. The defaults of a role or database are read
+# too, because a new backend would get their current values.
+_SETTINGS_STATEMENT = build_own_statement(b"""
+SELECT source, name, pg_catalog.current_setting(name) FROM pg_catalog.pg_show_all_settings()
+WHERE source OPERATOR(pg_catalog.=) ANY ('{session,database user,user,database,global}')
+""")
+_STATEMENTS_QUERY = b"""
+SELECT 'names', '', string_agg(encode(textsend(name), 'hex'), ' ') FROM pg_prepared_statements
+WHERE name <> '%s'
+UNION ALL SELECT 'prepared', name, array_to_string(parameter_types::oid[], ' ') || ':'
+    || CASE WHEN octet_length(statement) < %d THEN statement ELSE '' END
+FROM pg_prepared_statements WHERE from_sql
+""" % (OWN_STATEMENT, MAX_STATEMENT_BYTES // 4)
+_STATE_QUERY = b"""%s
+UNION ALL SELECT 'custom', name, value
+FROM unnest(string_to_array($1, ' ')) name, current_setting(name, true) value
+WHERE value IS NOT NULL
+UNION ALL SELECT 'role', 'role', current_setting('role')
+UNION ALL SELECT 'channel', name, '' FROM pg_listening_channels() name
+UNION ALL SELECT 'obstacle', 'a cursor WITH HOLD', '' FROM pg_cursors WHERE is_holdable
+UNION ALL SELECT 'obstacle', 'an advisory lock', '' WHERE EXISTS (
+    SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid())
+UNION ALL SELECT 'obstacle', 'a temporary object', '' WHERE pg_my_temp_schema() <> 0 AND EXISTS (
+    SELECT FROM pg_depend
+    WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema())
+""" % (_STATEMENTS_QUERY,)
+_ASSIGNMENT = b"SELECT pg_catalog.set_config($1, $2, false)"
+_CONDITIONAL_ASSIGNMENT = (
+    _ASSIGNMENT + b" WHERE pg_catalog.texteq(pg_catalog.current_setting($1, true), $2) IS NOT TRUE"
+)
+_TRANSACTION_SETTINGS = (
+    b"transaction_isolation",
+    b"transaction_read_only",
+    b"transaction_deferrable",
+)
+
+_Rows = defaultdict[bytes, dict[bytes, bytes]]
+"""The values by kind and name."""
+
+
+async def _read_rows(backend: Backend, messages: bytes, first_messages: bytes = b"") -> _Rows:
+    rows: _Rows = defaultdict(dict)
+    for kind, name, value in await backend.read_catalogs(messages, first_messages):
+        rows[kind][name] = value
+    return rows
+
+
+def _apply_listing(rows: _Rows, backend: Backend, statements: StatementRegistry) -> None:
+    """For an SQL `PREPARE`, the server lists the whole query string."""
+    is_conforming = backend.parameters[b"standard_conforming_strings"] == b"on"
+    definitions = dict.fromkeys(rows[b"prepared"], b"")
+    for name, listed in rows[b"prepared"].items():
+        oids, _, text = listed.partition(b":")
+        is_readable = b"\\" not in text or (is_conforming and not statements.has_syntax_changed)
+        if is_readable and (query := find_prepared_query(text, name)):
+            definitions[name] = build_parse(name, query, pack_type_oids([*map(int, oids.split())]))
+    names = {bytes.fromhex(name.decode()) for name in rows[b"names"][b""].split()}
+    statements.apply_listing(names, definitions)
+
+
+async def list_statements(backend: Backend, statements: StatementRegistry) -> None:
+    """Update `statements`, which is all the state that a `transaction` client has."""
+    rows = await _read_rows(backend, build_own_statement(_STATEMENTS_QUERY))
+    _apply_listing(rows, backend, statements)
+
+
+class SessionState:
+    """The state of a client with `session` pooling, other than its prepared statements."""
+
+    def __init__(self) -> None:
+        self.scanner = RequestScanner()
+        self.channels: list[bytes] = []
+        self._assignments = b""  # the messages that restore the settings
+
+    async def read_from_backend(
+        self, backend: Backend, statements: StatementRegistry, code: TextFindings
+    ) -> str:
+        """Return a description of state that cannot be carried, or an empty text."""
+        query = build_own_statement(_STATE_QUERY, b" ".join(self.scanner.names | code.names))
+        rows = await _read_rows(backend, query, _SETTINGS_STATEMENT)
+        _apply_listing(rows, backend, statements)
+        self.channels = list(rows[b"channel"])
+        settings = rows[b"session"]
+        defaults = rows[b"global"] | rows[b"database"] | rows[b"user"] | rows[b"database user"]
+        # The other values are in this encoding. The role is last, because it can lack rights.
+        encoding = {b"client_encoding": backend.parameters[b"client_encoding"]}
+        assignments = (
+            (_CONDITIONAL_ASSIGNMENT, encoding | defaults | rows[b"custom"]),
+            (_ASSIGNMENT, settings),
+            (_CONDITIONAL_ASSIGNMENT, rows[b"role"]),
+        )
+        self._assignments = b"".join(
+            build_own_statement(statement, name, value)
+            for statement, values in assignments
+            for name, value in values.items()
+            if name not in _TRANSACTION_SETTINGS
+        )
+        if not statements.is_complete:
+            return "a prepared statement that is too large, or whose text is ambiguous"
+        return next((name.decode() for name in rows[b"obstacle"]), "")
+
+    def build_assignments(self) -> bytes:
+        """Return the messages that give a new backend the settings and the role."""
+        return self._assignments

@@ -1,0 +1,70 @@
+"""Takes idle sessions off their backends, and prepares other backends for them."""
+
+import asyncio
+import random
+from typing import TYPE_CHECKING
+
+from tenantshift.gateway.data.backend import Backend
+from tenantshift.gateway.data.context import Context
+from tenantshift.gateway.data.errors import BackendError, FatalError, SqlState
+from tenantshift.gateway.data.messages import finish_own_batch
+from tenantshift.gateway.data.session_state import list_statements
+
+if TYPE_CHECKING:
+    from tenantshift.gateway.data.session import Session
+
+RESET_TIMEOUT_SECONDS = 5.0
+
+_TEMP_BUFFERS_CHECK = b"SET LOCAL temp_buffers TO 101;"
+"""Fails once a temporary table has allocated the buffers, which no reset releases."""
+_FAULT_PREFIXES = ("08", "53", "57P", "58")  # connection, resources, shutdown, system
+
+
+async def reset_backend(context: Context, backend: Backend, statements: bytes = b"") -> None:
+    """Remove the former client's state, and then run `statements`."""
+    backend.owner = None
+    context.totals.reset_count += 1
+    seed = b"SET seed TO %.15f;" % random.SystemRandom().uniform(-1, 1)  # DISCARD keeps it.
+    async with asyncio.timeout(RESET_TIMEOUT_SECONDS):
+        await backend.run_queries(b"DISCARD ALL", seed + _TEMP_BUFFERS_CHECK + statements)
+    backend.is_clean = True
+
+
+async def restore_session(session: "Session", backend: Backend) -> None:
+    """Give `backend` the state of `session`. Raise `FatalError` if the server refuses it."""
+    if backend.owner is session:
+        return
+    if session.last_backend and session.last_backend.owner is session:
+        session.last_backend.owner = None
+    known_values = backend.parameters if backend.is_clean else {}
+    queries = b"" if session.state else session.parameters.build_statements(known_values)
+    if not backend.is_clean:
+        await reset_backend(session.context, backend, queries)
+    elif queries:
+        async with asyncio.timeout(RESET_TIMEOUT_SECONDS):
+            await backend.run_queries(queries)
+    state, statements = session.state, session.statements
+    if messages := (state.build_assignments() if state else b"") + statements.build_placeholders():
+        try:
+            await backend.run_batches(finish_own_batch(messages), 1)
+        except BackendError as error:
+            if error.sqlstate.startswith(_FAULT_PREFIXES):
+                raise
+            message = f"a new backend has refused the session's settings: {error}; reconnect"
+            raise FatalError(SqlState.ADMIN_SHUTDOWN, message) from error
+        includes_all = bool(state and state.scanner.may_execute_statements(session.buffer))
+        await statements.replay_executable_statements(backend, includes_all)
+
+
+async def read_session_state(session: "Session", backend: Backend, is_moving: bool) -> str:
+    """Return why `session` must keep `backend`, or an empty text."""
+    if (state := session.state) is None:
+        await list_statements(backend, session.statements)
+        return "" if session.statements.is_complete else "a prepared statement that is too large"
+    findings = await session.tenant.code.read_findings(backend)
+    if findings.obstacle:
+        return findings.obstacle
+    if (findings.reads_sequences or state.scanner.reads_sequences) and not is_moving:
+        return "a use of currval or lastval"
+    obstacle = await state.read_from_backend(backend, session.statements, findings)
+    return obstacle or ("a LISTEN" if state.channels else "")
