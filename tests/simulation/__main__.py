@@ -10,6 +10,7 @@ from tests.simulation import losses
 from tests.simulation.fleet import Fleet
 from tests.simulation.rollbacks import create_rollback_fleet, run_rollback_schedule
 from tests.simulation.scenario import run_random_schedule
+from tests.simulation.staging import add_staging
 
 SCHEDULES = {
     "faults": (Fleet, run_random_schedule),
@@ -20,6 +21,10 @@ SCHEDULES = {
         partial(losses.create_loss_fleet, replica_count=1),
         losses.run_double_rollback_schedule,
     ),
+}
+SCHEDULES |= {
+    f"staged-{name}": (create_fleet, add_staging(run_schedule))
+    for name, (create_fleet, run_schedule) in SCHEDULES.items()
 }
 
 
@@ -34,6 +39,7 @@ def run_seed(schedule, seed):
         totals["failures"] = 1
     totals["acknowledged_writes"] = fleet.checker.acknowledged_write_count
     totals["handoffs"] = fleet.checker.handoff_count
+    totals["staged_runs"] = len(fleet.checker.staged_runs)
     totals["virtual_seconds"] = round(fleet.loop.time() - started_at)
     return totals
 

@@ -47,6 +47,7 @@ class Checker:
         self.ended_copies = set()
         self.acknowledged_write_count = 0
         self.handoff_count = 0
+        self.staged_runs = set()  # (copy, run number)
 
     def require(self, condition, message):
         if not condition:
@@ -117,7 +118,13 @@ class Checker:
                 is_single = is_single or self.may_have_two_writers(entry.copy.tenant)
                 self.require(is_single, f"two writers: {previous} and {entry.copy} are active")
                 self._active_copies[entry.copy.tenant] = entry.copy
-        import_count = sum(e.role in (CopyRole.IMPORTING, CopyRole.PREPARED) for e in entries)
+        imports = [e for e in entries if e.role in (CopyRole.IMPORTING, CopyRole.PREPARED)]
+        staged = [entry for entry in imports if entry.is_staged]
+        self.staged_runs.update((entry.copy, entry.move.run_number) for entry in staged)
+        for entry in staged:
+            is_closed = entry.role is CopyRole.IMPORTING and entry.reservation is not None
+            self.require(is_closed, f"staged copy {entry.copy} is prepared or has no reservation")
+        import_count = len(imports) - len(staged)
         self.require(import_count <= server.max_inbound_moves, f"{server.name}: inbound limit")
         export_count = len(state.exports)
         self.require(export_count <= server.max_outbound_moves, f"{server.name}: outbound limit")

@@ -163,12 +163,13 @@ def admit_resumption(
     source, target = read_server(transaction, move.source), read_server(transaction, move.target)
     _check_source_state(source.server)
     _check_target_durable(target.server, is_stage_only)
-    if target.server.visible_state is ServerState.QUARANTINED:
-        raise AdmissionError(Constraint.TARGET_STATE, f"server {move.target} is quarantined")
-    if target.capacity.inbound_move_count >= (limit := target.server.limits.max_inbound_moves):
+    if target.server.quarantine_reason or not target.server.has_incarnation(
+        move.target_incarnation
+    ):
         raise AdmissionError(
-            Constraint.INBOUND_MOVES, f"server {move.target} is at max_inbound_moves={limit}"
+            Constraint.TARGET_STATE, f"server {move.target} is quarantined, or has lost the copy"
         )
+    _check_inbound_slot(target)
     outbound = count_staged_export(_reserve_outbound_slot(source, move.id), -1)
     reservation = Reservation(move.id, is_move=True, footprint=move.footprint)
     inbound = _add_reservation(target.capacity, move.target_copy, reservation)
@@ -196,6 +197,14 @@ def count_staged_import(
 
 def count_staged_export(capacity: CapacityRecord, sign: Literal[1, -1]) -> CapacityRecord:
     return replace(capacity, staged_export_count=capacity.staged_export_count + sign)
+
+
+def _check_inbound_slot(target: ServerRecords) -> None:
+    name, limit = target.server.name, target.server.limits.max_inbound_moves
+    if target.capacity.inbound_move_count >= limit:
+        raise AdmissionError(
+            Constraint.INBOUND_MOVES, f"server {name} is at max_inbound_moves={limit}"
+        )
 
 
 def _check_moves_allowed(transaction: RecordTransaction) -> None:

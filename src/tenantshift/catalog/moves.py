@@ -16,10 +16,18 @@ from tenantshift.catalog.keys import (
     FINISHED_MOVES,
     MOVE_TOTALS,
     OPEN_MOVES,
+    SERVERS,
     get_history_name,
 )
 from tenantshift.catalog.placements import compute_next_epoch, read_placement, write_placement
-from tenantshift.catalog.records import CapacityRecord, MoveEvent, MoveRecord, MoveTotals, Placement
+from tenantshift.catalog.records import (
+    CapacityRecord,
+    MoveEvent,
+    MoveRecord,
+    MoveTotals,
+    Placement,
+    ServerRecord,
+)
 from tenantshift.catalog.rollbacks import report_rollback, request_repair
 from tenantshift.catalog.servers import (
     apply_report,
@@ -56,16 +64,18 @@ def is_latest_move(move: MoveRecord, placement: Placement) -> bool:
     return placement.workflow_id == move.id or (is_idle and placement.epoch == move.epoch)
 
 
-def holds_target(move: MoveRecord, capacity: CapacityRecord) -> bool:
-    """Whether the target's `capacity` has the reservation of `move`, staged or not."""
-    is_staged = move.is_target_staged and capacity.staged_import_count > 0
-    return is_staged or str(move.target_copy) in capacity.reservations
+def holds_target(move: MoveRecord, server: ServerRecord | None, capacity: CapacityRecord) -> bool:
+    """Whether the target's records count `move`. The end of an incarnation resets its totals."""
+    if move.is_target_staged:
+        return server is not None and server.has_incarnation(move.target_incarnation)
+    return str(move.target_copy) in capacity.reservations
 
 
-def holds_source(move: MoveRecord, capacity: CapacityRecord) -> bool:
-    """Whether the source's `capacity` counts `move`. A server's removal resets all its counts."""
-    is_staged = move.is_source_staged and capacity.staged_export_count > 0
-    return is_staged or move.id in capacity.outbound_move_ids
+def holds_source(move: MoveRecord, server: ServerRecord | None, capacity: CapacityRecord) -> bool:
+    """Like `holds_target`, for the source's records."""
+    if move.is_source_staged:
+        return server is not None and server.has_incarnation(move.source_incarnation)
+    return move.id in capacity.outbound_move_ids
 
 
 def _get_totals_key(move: MoveRecord) -> Key[MoveTotals]:
@@ -99,7 +109,8 @@ class MoveTransitions:
     def record_staging(self, run_number: int, blocker: str) -> None:
         """Both servers have ended the run, so their slots are free. The files stay reserved."""
         move, transaction = self.move, self._transaction
-        if move.run_number != run_number or move.abort_reason is not None:
+        is_admitted = self._holds_source() and self._holds_target()  # No server is lost or erased.
+        if move.run_number != run_number or move.abort_reason is not None or not is_admitted:
             return
         staged = replace(
             move,
@@ -229,10 +240,13 @@ class MoveTransitions:
             self.release_source(report)
 
     def _holds_target(self) -> bool:
-        return holds_target(self.move, self._read_capacity(self.move.target))
+        return holds_target(self.move, *self._read_records(self.move.target))
 
     def _holds_source(self) -> bool:
-        return holds_source(self.move, self._read_capacity(self.move.source))
+        return holds_source(self.move, *self._read_records(self.move.source))
+
+    def _read_records(self, server: str) -> tuple[ServerRecord | None, CapacityRecord]:
+        return self._transaction.get(SERVERS[server]), self._read_capacity(server)
 
     def _read_capacity(self, server: str) -> CapacityRecord:
         return self._transaction.get(CAPACITIES[server]) or CapacityRecord()

@@ -92,6 +92,10 @@ class ServerRecord(Record, frozen=True, kw_only=True):
     def visible_state(self) -> ServerState:
         return ServerState.QUARANTINED if self.quarantine_reason or self.is_lost else self.state
 
+    def has_incarnation(self, incarnation: int) -> bool:
+        """Whether the server may still have what it stored in `incarnation`."""
+        return self.incarnation == incarnation and not self.is_lost
+
 
 class Reservation(Struct, frozen=True, array_like=True, gc=False):
     """Capacity held for a copy that is being imported or created."""

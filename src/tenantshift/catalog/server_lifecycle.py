@@ -20,7 +20,7 @@ from tenantshift.protocol.admin import MAX_LABEL_COUNT, ServerSpec, ServerUpdate
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError, StaleIncarnationError
 from tenantshift.protocol.membership import ReplicaConfiguration
 from tenantshift.protocol.roster import mark_joined, mark_removed
-from tenantshift.protocol.types import ServerLimits, ServerState
+from tenantshift.protocol.types import Footprint, ServerLimits, ServerState
 
 
 def get_lifecycle_keys(name: str) -> list[AnyKey]:
@@ -152,6 +152,11 @@ def remove_server(
             f"run `tenantshift drain {name}`, "
             f"or `tenantshift server declare-lost {name}` if it is gone for good"
         )
+    if capacity.staged_import_count:
+        raise RefusedError(
+            f"server {name} has {capacity.staged_import_count} staged copies; wait for the moves "
+            f"that `tenantshift moves --server {name}` lists, or cancel them"
+        )
     for workflow_id in capacity.workflow_ids:
         if workflow_id not in resolved_move_ids:
             raise RefusedError(f"server {name} takes part in {workflow_id}; wait for it to finish")
@@ -177,6 +182,7 @@ def declare_server_lost(transaction: RecordTransaction, name: str, incarnation: 
     if server is None or capacity is None:
         raise build_unknown_server_error(name)
     _check_incarnation(server, incarnation)
+    capacity = replace(capacity, staged=Footprint(), staged_import_count=0, staged_export_count=0)
     transaction.put(CAPACITIES[name], replace(capacity, reservations={}, outbound_move_ids=()))
     write_server(transaction, replace(server, is_lost=True))
     if (region := read_region(transaction)).recovery_attempt_id:

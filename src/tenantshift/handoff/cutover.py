@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable
 
 import structlog
@@ -15,6 +16,7 @@ from tenantshift.handoff.tokens import compute_token, hash_token
 from tenantshift.protocol.commands import ActivateImport, ConfirmCopy, FreezePoint, PrepareImport
 from tenantshift.protocol.errors import (
     TRANSIENT_ERRORS,
+    CutoverBlockedError,
     FailureCause,
     RefusedError,
     TenantshiftError,
@@ -32,6 +34,8 @@ UNFROZEN_TO_FROZEN_RATIO = 4
 """After a failed freeze the tenant runs this many times as long, which keeps 80% of its goodput."""
 PAUSED_CATCH_UP_INTERVAL_SECONDS = 1.0
 TOKEN_TIMEOUT_SECONDS = 1.0
+MIN_BLOCKED_FRACTION = 1 / 3
+"""The part of `progress_timeout_seconds` for which a blocked run keeps its slots at least."""
 
 logger = structlog.get_logger()
 
@@ -40,6 +44,10 @@ def check_prepared_lsn(point: FreezePoint, prepared_lsn: int) -> None:
     """Only a reply to the current freeze allows the handoff."""
     if prepared_lsn != point.lsn:
         raise UnavailableError(f"the target prepared lsn={prepared_lsn}, expected lsn={point.lsn}")
+
+
+class _BlockedTooLongError(Exception):
+    """Ends the attempts of a run, which then stages its copy."""
 
 
 class Cutover:
@@ -56,6 +64,9 @@ class Cutover:
         self._client = client
         self._get_time = asyncio.get_running_loop().time
         self._is_token_delivered = False
+        self._started_at = self._get_time()
+        self._blocked_deadline: float | None = None
+        self._blocker = ""  # of the latest attempt
         self.move = move
         self.copied_bytes = 0
         self.stall = StallTracker()
@@ -69,11 +80,15 @@ class Cutover:
         """Return once the move is handed off or staged. After `RefusedError` it must abort."""
         await self.unfreeze()  # A PostgreSQL freeze outlives the primary that began it.
         if self.move.is_stage_only:
-            await self._stage()
-        else:
+            await self._stage(blocker="")
+            return
+        try:
             await self._hand_off()
+        except _BlockedTooLongError as error:
+            await self.unfreeze()
+            await self._stage(str(error))
 
-    async def _stage(self, blocker: str = "") -> None:
+    async def _stage(self, blocker: str) -> None:
         await self._copy(self._driver.stage_copy)
         await self.unfreeze()  # Also ends any throttling of the tenant.
         await self.close_export()
@@ -106,11 +121,25 @@ class Cutover:
                 return
             await self.unfreeze()
             frozen_seconds = self._get_time() - frozen_at
-            await asyncio.sleep(max(delay_seconds, frozen_seconds * UNFROZEN_TO_FROZEN_RATIO))
+            retry_seconds = max(delay_seconds, frozen_seconds * UNFROZEN_TO_FROZEN_RATIO)
+            self._check_blocked_deadline(retry_seconds)
+            await asyncio.sleep(retry_seconds)
+        self._check_blocked_deadline(math.inf)
         raise RefusedError(
             f"{len(RETRY_DELAYS_SECONDS)} cutover attempts failed: {self.stall.last_error}",
             cause=self.stall.last_cause,
         )
+
+    def _check_blocked_deadline(self, wait_seconds: float = 0.0) -> None:
+        """A resumption may repeat this run's work, so the run waits as long as that work took."""
+        if not self._blocker:
+            return
+        now = self._get_time()
+        if self._blocked_deadline is None:
+            min_seconds = self.move.progress_timeout_seconds * MIN_BLOCKED_FRACTION
+            self._blocked_deadline = now + max(min_seconds, now - self._started_at)
+        if now + wait_seconds >= self._blocked_deadline:
+            raise _BlockedTooLongError(self._blocker)
 
     def _is_paused(self) -> bool:
         export = self._primary.state.find_export(self.move)
@@ -120,7 +149,12 @@ class Cutover:
         await retry_transient_errors(lambda: self._driver.unfreeze(self.move), self._record_error)
 
     async def _catch_up(self) -> None:
-        await self._copy(self._driver.copy_until_caught_up)
+        async def copy_unless_blocked(move: MoveParameters, report: ProgressCallback) -> None:
+            self._check_blocked_deadline()
+            await self._driver.copy_until_caught_up(move, report)
+
+        self._blocker = ""
+        await self._copy(copy_unless_blocked)
 
     async def _copy(
         self, transfer: Callable[[MoveParameters, ProgressCallback], Awaitable[None]]
@@ -220,3 +254,4 @@ class Cutover:
         if str(error) != self.stall.last_error:
             logger.info("export_retrying", move_id=self.move.move_id, error=str(error))
         self.stall.record_error(error)
+        self._blocker = str(error) if isinstance(error, CutoverBlockedError) else ""

@@ -301,6 +301,24 @@ class ImportPrepared(BaseRecord, frozen=True):
             )
 
 
+class PrepareRevoked(BaseRecord, frozen=True):
+    """Voids the prepares of the source's earlier generations, and the tokens for them."""
+
+    copy: CopyId
+    source_generation: int
+
+    def check(self, state: LedgerState) -> None:
+        entry = _require_role(state, self.copy, *IMPORT_ROLES)
+        if entry.source_generation >= self.source_generation:
+            raise AlreadyAppliedError(f"generation={entry.source_generation} has used {self.copy}")
+
+    def apply(self, state: LedgerState) -> None:
+        entry = replace(state.copies[self.copy], token_hash=b"", prepared_lsn=0)
+        state.put_copy(
+            replace(entry, role=CopyRole.IMPORTING, source_generation=self.source_generation)
+        )
+
+
 class ImportActivated(BaseRecord, frozen=True):
     copy: CopyId
     token: bytes
@@ -680,6 +698,7 @@ Record = (
     | ImportResumed
     | ReservationExtended
     | ImportPrepared
+    | PrepareRevoked
     | ImportActivated
     | ImportDiscarded
     | ExportStarted

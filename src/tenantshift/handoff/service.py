@@ -70,6 +70,7 @@ _ROUTES: dict[type, Callable[[_Handlers], Callable[[Any], Awaitable[Any]]]] = {
     commands.ActivateImport: lambda handlers: handlers.target.activate_import,
     commands.DiscardImport: lambda handlers: handlers.target.discard_import,
     commands.RevokeImport: lambda handlers: handlers.target.revoke_import,
+    commands.RevokePrepare: lambda handlers: handlers.target.revoke_prepare,
     commands.IssueTicket: lambda handlers: handlers.tickets.issue_ticket,
     commands.SetLimits: lambda handlers: handlers.administration.set_limits,
     commands.PruneFloors: lambda handlers: handlers.administration.prune_floors,

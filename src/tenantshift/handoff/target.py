@@ -13,6 +13,7 @@ from tenantshift.protocol.commands import (
     DiscardImport,
     PrepareImport,
     RevokeImport,
+    RevokePrepare,
     StageImport,
     StartImport,
 )
@@ -102,6 +103,12 @@ class Target:
             command.copy, source_aborted=command.source_aborted, catalog=command.catalog
         )
         return await self._discard_import(record, command.wait_seconds)
+
+    async def revoke_prepare(self, request: RevokePrepare) -> CopyStatus:
+        record = records.PrepareRevoked(request.copy, request.source_generation)
+        await self._commit_between_prepares(record, request.copy)
+        await self._primary.driver.confirm_primary()  # The record may have been a repetition.
+        return self._primary.get_copy_status(request.copy)
 
     async def revoke_import(self, request: RevokeImport) -> CopyStatus:
         """A copy that was activated is reported as retired, even if it is gone by now."""

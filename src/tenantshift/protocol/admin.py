@@ -179,6 +179,8 @@ class ServerView(View, frozen=True, kw_only=True):
     max_inbound_moves: int
     outbound_move_count: int
     max_outbound_moves: int
+    staged_inbound_move_count: int = 0
+    staged_outbound_move_count: int = 0
     load_weight: float = 1.0
     standby_count: int | None = None
     allow_degraded_evacuation: bool = False
@@ -321,7 +323,10 @@ class TimelineEntry(View, frozen=True, kw_only=True):
 
 
 class MoveView(View, frozen=True, kw_only=True):
-    """One tenant's transfer between two servers. `epoch` is the target's."""
+    """One tenant's transfer between two servers. `epoch` is the target's.
+
+    With `stage_only`, the move does not cut over until its operation resumes it.
+    """
 
     id: str
     region: str
@@ -338,6 +343,7 @@ class MoveView(View, frozen=True, kw_only=True):
     size_bytes: int
     operation_id: str | None = None
     paused: bool = False
+    stage_only: bool = False
     error: str | None = None
     failure_cause: FailureCause | None = None
     waiting_for: str | None = None

@@ -174,6 +174,16 @@ class RevokeImport(ServerRequest[CopyStatus], frozen=True):
     copy: CopyId
 
 
+class RevokePrepare(ServerRequest[CopyStatus], frozen=True):
+    """Source to target: like `RevokeImport`, but the import keeps its data.
+
+    Only a reply with the role `IMPORTING` proves that no token of an earlier generation is valid.
+    """
+
+    copy: CopyId
+    source_generation: int
+
+
 class DropRetiredCopy(Command[CopyStatus], frozen=True):
     """Source: delete a copy that was handed off. Send it only after `ConfirmCopy` of a successor.
 
@@ -314,7 +324,7 @@ class CopyEntry(Struct, frozen=True, omit_defaults=True):
     move: MoveParameters | None = None  # inbound until activation; outbound once retired
     token_hash: bytes = b""  # PREPARED only
     prepared_lsn: int = 0  # PREPARED only
-    source_generation: int = 0  # PREPARED only
+    source_generation: int = 0  # of an import: no earlier one may prepare it
     keep_data: bool = False  # DELETING only
     is_deferred: bool = False  # DELETING only: left to a conversion, unless the server is unsealed
     is_kept: bool = False  # only an operator deletes it: a later copy may be another tenant's

@@ -115,6 +115,7 @@ def _control_workflow(
         session.print_result(move, format_move(move))
         if action == "cancel" and move.phase not in (
             MovePhase.COPYING,
+            MovePhase.STAGED,
             MovePhase.ABORTED,
             MovePhase.ROLLED_BACK,
         ):

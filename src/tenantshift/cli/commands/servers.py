@@ -126,6 +126,8 @@ def print_server(session: CommandSession, server: ServerView) -> None:
         "Load": f"{server.load:,.0f} requests/s, with weight {server.load_weight:g}",
         "Inbound moves": f"{server.inbound_move_count} of {server.max_inbound_moves}",
         "Outbound moves": f"{server.outbound_move_count} of {server.max_outbound_moves}",
+        "Staged copies": server.staged_inbound_move_count or None,
+        "Staged elsewhere": server.staged_outbound_move_count or None,
         "Standby count": server.standby_count,
         "Degraded evacuation": "allowed" if server.allow_degraded_evacuation else None,
         "Durability": server.durability if server.durability == Durability.ASYNCHRONOUS else None,

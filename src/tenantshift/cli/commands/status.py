@@ -29,6 +29,7 @@ class RegionStatus(msgspec.Struct, kw_only=True):
     size_bytes: int = 0
     load: float = 0.0
     open_move_count: int = 0
+    staged_move_count: int = 0
     moves_paused_reason: str | None = None
     write_pause: admin.WritePauseView | None = None
     app_servers: list[admin.AppServerView] = []
@@ -85,6 +86,7 @@ def _read_region_status(client: AdminClient) -> RegionStatus:
         size_bytes=sum(server.size_bytes for server in servers),
         load=sum(server.load for server in servers),
         open_move_count=sum(server.outbound_move_count for server in servers),
+        staged_move_count=sum(server.staged_inbound_move_count for server in servers),
         moves_paused_reason=region.moves_paused_reason,
         write_pause=region.write_pause,
         app_servers=region.app_servers,
@@ -121,6 +123,7 @@ def _build_row(region: RegionStatus) -> dict[str, object]:
         "SIZE": formatting.format_bytes(region.size_bytes),
         "LOAD": f"{region.load:,.0f}/s",
         "MOVES": region.open_move_count,
+        "STAGED": region.staged_move_count or None,
         "WRITE PAUSE P99": formatting.format_milliseconds(pause.p99_ms if pause else None),
     }
 

@@ -170,7 +170,7 @@ export const controlMove = (verb, region, id) =>
     },
     sendRequest: async () => {
       const { phase } = await callApi(region, `moves/${id}/${verb}`, "POST");
-      const expectedPhases = verb === "cancel" ? ["copying", "aborted", "rolled_back"] : ["copying"];
+      const expectedPhases = ["copying", "staged", ...(verb === "cancel" ? ["aborted", "rolled_back"] : [])];
       if (!expectedPhases.includes(phase)) throw new Error(`Too late: the move is already in the phase ${phase}.`);
     },
   });

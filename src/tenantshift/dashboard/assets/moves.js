@@ -67,7 +67,7 @@ export async function loadMoveDetails(region, id) {
       Started: formatTime(move.started_at),
     }),
     createElement("ol", { class: "timeline", "aria-label": "Timeline" }, steps),
-    move.phase === "copying" &&
+    ["copying", "staged"].includes(move.phase) &&
       createElement(
         "div",
         { class: "buttons" },

@@ -8,7 +8,6 @@ from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.workflows.moves import advance_move, cancel_move
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import NotFoundError
-from tenantshift.protocol.types import MovePhase
 
 FILTERED_SCAN_SIZE = 5000
 
@@ -72,7 +71,8 @@ class MoveAdmin:
             file_count=move.footprint.file_count,
             size_bytes=move.footprint.size_bytes,
             operation_id=move.operation_id,
-            paused=move.pause.is_paused and move.phase is MovePhase.COPYING,
+            paused=move.pause.is_paused and move.is_undecided,
+            stage_only=move.is_stage_only and move.is_undecided,
             error=move.abort_reason,
             failure_cause=move.failure_cause,
             waiting_for=None if move.is_finished else self._core.fleet.describe_wait(move),

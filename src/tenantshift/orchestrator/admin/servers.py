@@ -191,6 +191,8 @@ class ServerAdmin:
             load=self._fleet.get_load(server),
             inbound_move_count=capacity.inbound_move_count,
             outbound_move_count=capacity.outbound_move_count,
+            staged_inbound_move_count=capacity.staged_import_count,
+            staged_outbound_move_count=capacity.staged_export_count,
             healthy=self._fleet.is_available(server),
             generation=server.configuration.generation,
             primary=server.configuration.primary,

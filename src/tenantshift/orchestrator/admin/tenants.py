@@ -34,7 +34,7 @@ from tenantshift.protocol.errors import (
     RefusedError,
     TenantNotFoundError,
 )
-from tenantshift.protocol.types import CopyId
+from tenantshift.protocol.types import CopyId, MovePhase
 
 CANCELLATION_TIMEOUT_SECONDS = 10.0
 
@@ -183,10 +183,20 @@ class TenantAdmin:
             raise RefusedError(f"tenant {name} was deleted before its release")
         await check_deletion_witnessed(self._core, copy)
 
+    async def cancel_staged_move(self, move_id: str) -> bool:
+        """Return False if the move is running. Otherwise return once it has freed its tenant."""
+        await self._catalog.synchronize_mirror()
+        move = self._core.fleet.open_moves.get(move_id)
+        if move is None or move.phase is not MovePhase.STAGED:
+            return False
+        await cancel_move(self._core, move, "the tenant is being released")
+        await self._wait_until_decided(move.id)
+        return True
+
     async def _confirm_copy_is_releasable(self, name: str, placement: Placement) -> None:
         """A tombstone lets earlier moves delete their retired copies without this confirmation."""
         await self._catalog.synchronize_mirror()
-        has_open_move = any(move.tenant == name for move in self._core.fleet.open_moves.values())
+        has_open_move = any(move.tenant == name for move in self._core.fleet.running_moves.values())
         if has_open_move and not await confirm_live_copy(self._core, name, placement):
             raise RefusedError(f"server {placement.server} lacks the live copy of tenant {name}")
 

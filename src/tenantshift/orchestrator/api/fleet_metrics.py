@@ -22,6 +22,8 @@ _SERVER_GAUGES = (
     ("max_inbound_moves", "max_inbound_moves", "Limit on inbound moves."),
     ("outbound_moves", "outbound_move_count", "Outbound move slots in use."),
     ("max_outbound_moves", "max_outbound_moves", "Limit on outbound moves."),
+    ("staged_inbound_moves", "staged_inbound_move_count", "Staged copies on the server."),
+    ("staged_outbound_moves", "staged_outbound_move_count", "Tenants with a staged copy."),
 )
 
 

@@ -50,7 +50,7 @@ async def release_tenant(
     services = context.get_services()
     tenant = await services.tenants.get_tenant(name)
     recipient = adoption.get_postgres_recipient(services.core, tenant.server)
-    if tenant.move_id:
+    if tenant.move_id and not await services.tenants.cancel_staged_move(tenant.move_id):
         raise RefusedError(f"tenant {name} is moving: wait for {tenant.move_id}, or cancel it")
     database = await services.core.commands.send(
         GetReleaseName(CopyId(name, tenant.epoch), **recipient)
@@ -67,7 +67,7 @@ async def set_pool_mode(
     services = context.get_services()
     tenant = await services.tenants.get_tenant(name)
     recipient = adoption.get_postgres_recipient(services.core, tenant.server)
-    if tenant.move_id:
+    if tenant.move_id in services.core.fleet.running_moves:
         raise RefusedError(f"tenant {name} is moving: wait for {tenant.move_id}, or cancel it")
     request = SetPoolMode(
         CopyId(name, tenant.epoch), body.pool_mode, body.end_lock_holders, **recipient

@@ -13,7 +13,7 @@ from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.admin import AuditMismatch, AuditView
 from tenantshift.protocol.commands import DiskScan, GetInventory, ServerInventory
 from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.types import CopyId, CopyRole, ServerState
+from tenantshift.protocol.types import CopyId, CopyRole, Footprint, ServerState
 
 MAX_CONCURRENT_SERVERS = 32
 SCAN_TIMEOUT_SECONDS = 20.0
@@ -38,9 +38,11 @@ async def run_audit(core: OrchestratorCore) -> AuditView:
 
 
 def get_open_workflows(core: OrchestratorCore, server: str) -> dict[str, list[CopyId]]:
-    """Return the copies on `server` that each open workflow is changing."""
-    mirror, workflows = core.catalog.mirror, {}
-    for move in core.fleet.open_moves.values():
+    """Return the copies on `server` that each open workflow is changing, or has staged."""
+    mirror, staged = core.catalog.mirror, core.fleet.staged_moves
+    workflows: dict[str, list[CopyId]] = {move_id: [] for move_id in staged.get_by_source(server)}
+    workflows |= {move.id: [move.target_copy] for move in staged.get_by_target(server).values()}
+    for move in core.fleet.running_moves.values():
         if server in (move.source, move.target):
             is_source = move.source == server
             workflows[move.id] = [move.source_copy if is_source else move.target_copy]
@@ -88,6 +90,7 @@ class _ServerAudit:
             *self._check_placements(entries, placements, workflows),
             *self._check_capacity(len(entries), workflows),
             *self._check_copies(entries, inventory, busy),
+            *self._check_staged_moves(server, inventory),
             *self._check_server(server, inventory, workflows),
             *(m for disk in inventory.disks for m in self._check_disk(disk, inventory, busy)),
         ]
@@ -137,12 +140,38 @@ class _ServerAudit:
             message = f"copy {copy} is {roles[copy]}, but has no placement or open workflow"
             yield self._build_mismatch("unexpected_copy", message, copy.tenant)
 
+    def _check_staged_moves(
+        self, server: ServerRecord, inventory: ServerInventory
+    ) -> Iterator[AuditMismatch]:
+        fleet = self._core.fleet
+        idle_imports = fleet.staged_moves.get_by_target(self._name).values()
+        staged_copies = {entry.copy for entry in inventory.copies if entry.is_staged}
+        stored = [set(disk.copies) for disk in inventory.disks]
+        for move in idle_imports:
+            if not all(move.target_copy in copies for copies in (staged_copies, *stored)):
+                message = f"{move.id} is staged, but the server lacks its copy {move.target_copy}"
+                yield self._build_mismatch("missing_staged_copy", message, move.tenant)
+        capacity, running = fleet.get_capacity(self._name), fleet.running_moves.values()
+        imports = [
+            move.footprint
+            for move in (*idle_imports, *running)
+            if move.is_target_staged and move.target == self._name
+            if server.has_incarnation(move.target_incarnation)
+        ]
+        export_count = len(fleet.staged_moves.get_by_source(self._name))
+        export_count += sum(m.is_source_staged and m.source == self._name for m in running)
+        counted = (capacity.staged_import_count, capacity.staged, capacity.staged_export_count)
+        expected = (len(imports), sum(imports, Footprint()), export_count)
+        if counted != expected:
+            message = f"the catalog's totals of staged moves are {counted}, expected {expected}"
+            yield self._build_mismatch("wrong_staged_total", message)
+
     def _check_server(
         self, server: ServerRecord, inventory: ServerInventory, workflows: Mapping[str, object]
     ) -> Iterator[AuditMismatch]:
         if server.state is ServerState.DRAINED and not inventory.sealed:
             yield self._build_mismatch("not_sealed", "the state is drained, but there is no seal")
-        for move in inventory.exports:
+        for move in (*inventory.exports, *inventory.staged_exports):
             if move.move_id not in workflows:
                 yield self._build_mismatch(
                     "leaked_export", f"{move.move_id} is not open", move.tenant

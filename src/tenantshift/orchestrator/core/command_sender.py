@@ -1,6 +1,7 @@
 """Sends requests to servers, stamped with the fences that the servers check."""
 
 import asyncio
+from collections import defaultdict
 from typing import NamedTuple, TypedDict
 
 from tenantshift.catalog.records import ServerRecord
@@ -19,6 +20,7 @@ LONG_POLL_SECONDS = 2.0
 REPLY_TIMEOUT_SECONDS = 5.0
 MIN_OUTAGE_SECONDS = 1.5 * REPLY_TIMEOUT_SECONDS  # a failover alone costs one timeout
 OUTAGE_RETENTION_SECONDS = 30.0
+MAX_QUEUED_CONCURRENCY = 8
 
 
 class _Outage(NamedTuple):
@@ -46,6 +48,9 @@ class CommandSender:
         self._client = ServerClient(network)
         self._fleet = fleet
         self._outages: dict[str, _Outage] = {}
+        self._queues: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_QUEUED_CONCURRENCY)
+        )
 
     def get_header(self, server_name: str, incarnation: int) -> CommandHeader:
         """Return the common fields of a command about a copy that was admitted in `incarnation`."""
@@ -92,6 +97,11 @@ class CommandSender:
             raise
         self._outages.pop(request.server, None)
         return reply
+
+    async def send_queued(self, request: ServerRequest[ReplyT]) -> ReplyT:
+        """Like `send`, for requests that no move slot bounds, such as those of staged moves."""
+        async with self._queues[request.server]:
+            return await self.send(request)
 
     def list_unreachable_servers(self) -> list[str]:
         """Return the servers that send this process no heartbeats, or keep failing its calls."""

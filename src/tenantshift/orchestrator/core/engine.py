@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import itertools
 from abc import ABC, abstractmethod
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from functools import partial
 from typing import Any, Generic, NamedTuple
 
@@ -144,11 +144,15 @@ class WorkflowEngine:
         self._changed_keys[_WorkflowKey(workflow, name)] = None
         self._has_changes.notify()
 
+    def mark_changed(self, workflow: Workflow[Any], names: Iterable[str]) -> None:
+        """Evaluate `is_open` again, after a change of something other than these records."""
+        for name in names:
+            self._changed_keys[_WorkflowKey(workflow, name)] = None
+        self._has_changes.notify()
+
     def _mark_all_changed(self) -> None:
         for workflow in self._workflows:
-            for name in self._mirror.get_records(workflow.table):
-                self._changed_keys[_WorkflowKey(workflow, name)] = None
-        self._has_changes.notify()
+            self.mark_changed(workflow, self._mirror.get_records(workflow.table))
 
     def _cancel_task(self, key: _WorkflowKey) -> None:
         if task := self._tasks.pop(key, None):

@@ -100,6 +100,11 @@ class FleetView:
     def is_lost(self, name: str) -> bool:
         return name in self.servers and self.servers[name].is_lost
 
+    def has_ended_incarnation(self, name: str, incarnation: int) -> bool:
+        """Whether the server has erased what it stored in `incarnation`, or was declared lost."""
+        server = self.servers.get(name)
+        return server is not None and (server.is_lost or server.incarnation > incarnation)
+
     def is_confirmed(self, server: ServerRecord) -> bool:
         return server.confirmed_boot_id == self.boot_id and self.region.recovery_reason is None
 
@@ -147,6 +152,8 @@ class FleetView:
 
     def describe_stall(self, move: MoveRecord) -> str | None:
         """Return why the copy of `move` does not advance, if its source has reported that."""
+        if move.is_idle and move.blocker:
+            return f"{move.id} of tenant {move.tenant} to {move.target} is staged: {move.blocker}"
         source = self.servers.get(move.source)
         if source is None or move.phase is not MovePhase.COPYING:
             return None

@@ -25,6 +25,9 @@ class OrchestratorSettings(ProcessSettings, frozen=True, kw_only=True):
     move_progress_timeout_seconds: Annotated[
         float, Meta(gt=0, description="a move that makes no progress for this long rolls back")
     ] = 60.0
+    blocked_cutover_deadline_seconds: Annotated[
+        float, Meta(ge=0, description="a cutover that sessions block for this long escalates")
+    ] = 120.0
     rebalancer_enabled: Annotated[bool, Meta(description="rebalance continuously")] = True
     rebalancer_dead_band: Annotated[
         float, Meta(ge=0, description="deviation from the mean that continuous rebalancing ignores")

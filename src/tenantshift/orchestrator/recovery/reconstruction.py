@@ -73,6 +73,7 @@ class Reconstruction:
         self._inactive: dict[tuple[str, CopyId], CopyEntry] = {}
         self._reservations: dict[str, dict[str, Reservation]] = defaultdict(dict)
         self._outbound_move_ids: dict[str, list[str]] = defaultdict(list)
+        self._staged_footprints: dict[str, list[Footprint]] = defaultdict(list)
         self._placement_counts: Counter[str | None] = Counter()
         self._servers_to_repair: set[str] = set()
         self._deleted_epochs: dict[str, int] = {}
@@ -168,6 +169,8 @@ class Reconstruction:
             apply_report(ServerRecords(server, capacity), inventory.report),
             reservations=self._reservations[server.name],
             outbound_move_ids=tuple(self._outbound_move_ids[server.name]),
+            staged=sum(self._staged_footprints[server.name], Footprint()),
+            staged_import_count=len(self._staged_footprints[server.name]),
             has_had_copies=bool(
                 previous_capacity.has_had_copies
                 or capacity.placement_count
@@ -283,7 +286,11 @@ class Reconstruction:
             )
         if phase is not MovePhase.ABORTED:
             self._outbound_move_ids[spec.source.name].append(spec.move_id)
-        if phase is not MovePhase.PUBLISHED:
+        entry = self._inactive.get((spec.target.name, spec.target_copy))
+        is_staged = phase is not MovePhase.PUBLISHED and entry is not None and entry.is_staged
+        if is_staged:
+            self._staged_footprints[spec.target.name].append(spec.footprint)
+        elif phase is not MovePhase.PUBLISHED:
             reservation = Reservation(spec.move_id, is_move=True, footprint=spec.footprint)
             self._reservations[spec.target.name][str(spec.target_copy)] = reservation
         self.moves.append(
@@ -301,6 +308,8 @@ class Reconstruction:
                 phase=phase,
                 events=(MoveEvent(self._wall_time, phase, ABORT_REASON),),
                 abort_reason=None if phase is MovePhase.PUBLISHED else ABORT_REASON,
+                run_number=spec.run_number,
+                is_target_staged=is_staged,
             )
         )
 

@@ -13,7 +13,7 @@ from tenantshift.catalog.keys import PLACEMENTS, SERVERS, TENANT_INDEX
 from tenantshift.catalog.records import Placement, ServerRecord
 from tenantshift.catalog.servers import get_server_keys, read_server, write_server
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.concurrency.tasks import map_concurrently
+from tenantshift.concurrency.tasks import gather_all, map_concurrently
 from tenantshift.orchestrator.consistency.audit import get_open_workflows
 from tenantshift.orchestrator.consistency.live_copy import fetch_copy_status, fetch_placement
 from tenantshift.orchestrator.consistency.tenant_repair import get_current_header, repair_copy
@@ -21,7 +21,9 @@ from tenantshift.orchestrator.core.command_sender import get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.engine import Workflow
 from tenantshift.orchestrator.recovery.lost_adoptions import find_lost_adoptions, repeat_adoption
+from tenantshift.orchestrator.workflows.moves import cancel_move
 from tenantshift.protocol.commands import (
+    AbortExport,
     CopyEntry,
     GetInventory,
     PruneFloors,
@@ -95,7 +97,9 @@ class _RepairPass:
         await catalog.synchronize_mirror()
         workflows = get_open_workflows(self._core, self._name).values()
         busy = {copy for workflow_copies in workflows for copy in workflow_copies}
-        self._has_mismatch = bool(copies)
+        staged = self._core.fleet.staged_moves.get_by_target(self._name).values()
+        self._has_mismatch = bool(set(copies).difference(move.target_copy for move in staged))
+        await self._end_invalid_staged_moves(inventory, placed - active)
         busy |= await self._repeat_adoptions(inventory, busy)
 
         async def repair_reporting_errors(copy: CopyId) -> None:
@@ -107,6 +111,23 @@ class _RepairPass:
 
         idle = [copy for copy in copies if copy not in busy]
         await map_concurrently(repair_reporting_errors, idle, MAX_CONCURRENT_REPAIRS)
+
+    async def _end_invalid_staged_moves(
+        self, inventory: ServerInventory, missing_copies: set[CopyId]
+    ) -> None:
+        """A staged move would keep its tenant from being repaired. A missing import is harmless,
+        because the next run copies the tenant again.
+        """
+        core, name = self._core, self._name
+        moves = core.fleet.staged_moves.get_by_source(name).values()
+        reason = f"server {name} lacks the tenant's copy, because its disk is old"
+        await gather_all(
+            [cancel_move(core, m, reason) for m in moves if m.source_copy in missing_copies]
+        )
+        for spec in inventory.staged_exports:
+            if spec.move_id not in core.fleet.open_moves:
+                header = get_current_header(core, name)
+                await core.commands.send(AbortExport(spec, "the move had ended", 0, **header))
 
     async def _repeat_adoptions(self, inventory: ServerInventory, busy: set[CopyId]) -> set[CopyId]:
         """Return the copies that the rest of this pass must skip."""

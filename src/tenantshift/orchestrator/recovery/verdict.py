@@ -96,8 +96,11 @@ def _record_check(
 
 
 def _has_ended(core: OrchestratorCore, spec: MoveParameters) -> bool:
+    """Whether the catalog has recorded the end of the run that the source still has open."""
     move = core.fleet.open_moves.get(spec.move_id)
-    return move is None or move.phase is MovePhase.ABORTED
+    if move is None or move.phase is MovePhase.ABORTED:
+        return True
+    return (move.run_number, move.phase is MovePhase.STAGED) > (spec.run_number, False)
 
 
 async def _list_superseded_copies(
@@ -107,7 +110,8 @@ async def _list_superseded_copies(
     name, active = request.server, set(request.active_copies)
     if not active:
         return [], []
-    moves = [m for m in core.fleet.open_moves.values() if m.source_copy in active]
+    moves = [m for m in core.fleet.running_moves.values() if m.source_copy in active]
+    moves = list(filter(_may_be_handed_off, moves))
     outcomes = await gather_all(_is_handed_off(core, move, request) for move in moves)
     successors: dict[str, tuple[str | None, int]] = {
         move.tenant: (move.target, move.epoch)
@@ -138,6 +142,12 @@ async def _list_superseded_copies(
     return superseded, undecided
 
 
+def _may_be_handed_off(move: MoveRecord) -> bool:
+    """The target has confirmed the end of each earlier run. A stage-only run prepares nothing."""
+    has_handoff = move.phase in (MovePhase.HANDED_OFF, MovePhase.PUBLISHED)
+    return has_handoff or not (move.is_stage_only or move.is_source_staged or move.is_target_staged)
+
+
 async def _is_handed_off(
     core: OrchestratorCore, move: MoveRecord, request: CheckLedger
 ) -> bool | None:
@@ -166,7 +176,9 @@ async def _is_handed_off(
 def _is_revoked_by_agent(core: OrchestratorCore, move: MoveRecord, request: CheckLedger) -> bool:
     """A PostgreSQL agent revokes the import of each export that its disk had at the start."""
     has_agents = DRIVERS[core.fleet.get_server(move.source).driver].agent_count is not None
-    is_exported = any(spec.move_id == move.id for spec in request.exports)
+    is_exported = any(
+        (s.move_id, s.run_number) == (move.id, move.run_number) for s in request.exports
+    )
     return has_agents and is_exported and not move.is_source_suspect
 
 

@@ -153,11 +153,12 @@ class _Attempt:
         version = CatalogVersion(self._core.fleet.identity, revision)
         self._adopted_versions[server.name] = version
         adoption = AdoptCatalog(seen.identity if seen else None, version, **recipient)
+        inventory = await self._send(adoption)
         await gather_all(
-            self._send(
+            self._core.commands.send_queued(
                 AbortExport(move, ABORT_REASON, LONG_POLL_SECONDS, catalog=version, **recipient)
             )
-            for move in (await self._send(adoption)).exports
+            for move in (*inventory.exports, *inventory.staged_exports)
         )
 
     async def _add_inventory(self, rebuilt: Reconstruction, server: ServerRecord) -> None:

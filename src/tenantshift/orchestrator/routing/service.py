@@ -119,7 +119,7 @@ class RoutingService:
         """The core of the orchestrator that runs the moves limits their rate."""
         return (
             len(self._subscribers) >= BUSY_SUBSCRIBER_COUNT
-            and len(self._core.fleet.open_moves) >= BUSY_OPEN_MOVE_COUNT
+            and len(self._core.fleet.running_moves) >= BUSY_OPEN_MOVE_COUNT
             and self._core.leases.live_peer_count > 0
             and self._core.leases.is_owner(MOVE_SHARD)
         )

@@ -44,7 +44,7 @@ async def _prune_floors(core: OrchestratorCore, server: ServerRecord) -> None:
     header = core.commands.get_header(server.name, server.incarnation)
     busy = {copy.tenant for copies in workflows.values() for copy in copies}
     busy.update(entry.copy.tenant for entry in inventory.copies if entry.move)
-    busy.update(move.tenant for move in inventory.exports)
+    busy.update(move.tenant for move in (*inventory.exports, *inventory.staged_exports))
     oldest = list(inventory.epoch_floors.items())
     oldest = oldest[: max(0, len(oldest) - RETAINED_FLOOR_COUNT)]
     prunable = [(tenant, floor) for tenant, floor in oldest if tenant not in busy]

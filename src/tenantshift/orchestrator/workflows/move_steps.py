@@ -32,6 +32,8 @@ from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import (
     TRANSIENT_ERRORS,
     FailureCause,
+    RefusedError,
+    StaleEpochError,
     TenantshiftError,
     attribute_errors,
 )
@@ -45,6 +47,8 @@ from tenantshift.protocol.types import (
 )
 
 PROMPT_ACTIVATION_SECONDS = 1.0
+ESCALATED_WRITE_PAUSE_MS = 120_000
+"""This leaves a third of the promised 3 minutes for a failover during the pause."""
 
 _HANDED_OFF_WITHOUT_TOKEN = ExportStatus(ExportState.HANDED_OFF)
 
@@ -54,6 +58,15 @@ class MoveSteps:
         self._core = core
         self._move = move
         self._send = core.commands.send
+        is_staged = move.is_source_staged or move.is_target_staged
+        self._send_release = core.commands.send_queued if is_staged else self._send
+
+    @property
+    def is_target_erased(self) -> bool:
+        """A server erases itself only while it can have prepared no import."""
+        move, fleet = self._move, self._core.fleet
+        has_ended = fleet.has_ended_incarnation(move.target, move.target_incarnation)
+        return has_ended and not fleet.is_lost(move.target)
 
     async def copy_tenant(self) -> None:
         """Start both sides, and learn of the handoff from whichever server answers."""
@@ -62,9 +75,12 @@ class MoveSteps:
             self._move,
             self._core.commands.get_start_header,
         )
-        with attribute_errors(FailureCause.TARGET):
-            header = get_header(move.target, move.target_incarnation, move.id)
-            target_status = await self._send(StartImport(spec, **header))
+        try:
+            with attribute_errors(FailureCause.TARGET):
+                header = get_header(move.target, move.target_incarnation, move.id)
+                target_status = await self._send(StartImport(spec, **header))
+        except StaleEpochError as error:  # The target has done nothing wrong.
+            raise RefusedError(f"the import was revoked after a restart: {error}") from None
         if target_status.role is CopyRole.ACTIVE:
             with contextlib.suppress(*TRANSIENT_ERRORS):  # The release of the source repeats it.
                 await self.fence_source(PROMPT_ACTIVATION_SECONDS)
@@ -133,8 +149,10 @@ class MoveSteps:
     async def abort_export(self) -> None:
         reason = self._move.abort_reason or "the target was declared lost"
         spec, header = self._build_spec(), self._get_source_header()
-        is_lost = self._core.fleet.is_lost(self._move.target)
-        status = await self._send(AbortExport(spec, reason, LONG_POLL_SECONDS, is_lost, **header))
+        is_lost = self._core.fleet.is_lost(self._move.target) or self.is_target_erased
+        status = await self._send_release(
+            AbortExport(spec, reason, LONG_POLL_SECONDS, is_lost, **header)
+        )
         await self._record_export_status(status)
 
     async def discard_import(self) -> None:
@@ -144,7 +162,9 @@ class MoveSteps:
         """Until the abort is recorded, the target keeps an import that it has prepared."""
         copy, header = self._move.target_copy, self._get_target_header()
         is_aborted = self._move.phase is MovePhase.ABORTED
-        return await self._send(DiscardImport(copy, is_aborted, LONG_POLL_SECONDS, **header))
+        return await self._send_release(
+            DiscardImport(copy, is_aborted, LONG_POLL_SECONDS, **header)
+        )
 
     async def record_import_status(self, status: CopyStatus) -> None:
         def record_discard(change: MoveTransitions) -> None:
@@ -203,9 +223,9 @@ class MoveSteps:
 
     async def _has_target_overruled_source(self) -> bool:
         """Ask the target about a suspect source's abort, which would let its copy move again."""
-        move, fleet = self._move, self._core.fleet
-        is_open = move.phase is MovePhase.COPYING and not fleet.is_lost(move.target)
-        if not (is_open and move.is_source_suspect):
+        move = self._move
+        has_ended = self._core.fleet.has_ended_incarnation(move.target, move.target_incarnation)
+        if move.phase is not MovePhase.COPYING or has_ended or not move.is_source_suspect:
             return False
         return (await revoke_import(self._core, move)).role is CopyRole.ACTIVE
 
@@ -227,7 +247,9 @@ class MoveSteps:
     def _build_spec(self) -> MoveParameters:
         move, settings = self._move, self._core.settings
         source = self._get_endpoint(move.source, move.source_incarnation)
-        default_pause_ms = DRIVERS[source.driver].default_max_write_pause_ms
+        pause_ms = settings.max_write_pause_ms or DRIVERS[source.driver].default_max_write_pause_ms
+        if move.is_escalated:
+            pause_ms = max(pause_ms, ESCALATED_WRITE_PAUSE_MS)
         return MoveParameters(
             move_id=move.id,
             tenant=move.tenant,
@@ -240,6 +262,8 @@ class MoveSteps:
             pause=move.pause,
             run_number=move.run_number,
             is_stage_only=move.is_stage_only,
-            max_write_pause_ms=settings.max_write_pause_ms or default_pause_ms,
+            is_escalated=move.is_escalated,
+            ends_blocking_sessions=move.is_escalated and move.ends_blocking_sessions,
+            max_write_pause_ms=pause_ms,
             progress_timeout_seconds=settings.move_progress_timeout_seconds,
         )

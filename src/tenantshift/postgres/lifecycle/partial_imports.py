@@ -6,6 +6,7 @@ commit asynchronously: the WAL orders them around the round's changes, on a stan
 
 import structlog
 
+from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.protocol.errors import StaleEpochError
 from tenantshift.protocol.types import CopyId
@@ -14,6 +15,10 @@ _TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.partial_imports (
     copy text PRIMARY KEY, is_last_copy bool NOT NULL DEFAULT false)"""
 
 logger = structlog.get_logger()
+
+
+def build_mark_removal(copy: CopyId) -> str:
+    return f"DELETE FROM tenantshift.partial_imports WHERE copy = {quote_literal(str(copy))}"
 
 
 class PartialImports:
@@ -31,8 +36,7 @@ class PartialImports:
         )
 
     async def remove_copy(self, copy: CopyId) -> None:
-        query = "DELETE FROM tenantshift.partial_imports WHERE copy = %s RETURNING 1"
-        await self._server.fetch_rows(query, str(copy))
+        await self._server.execute(build_mark_removal(copy))
 
     async def check_revival(self, copy: CopyId) -> None:
         """Refuse a partial import. The request shows that its tenant has no other copy."""

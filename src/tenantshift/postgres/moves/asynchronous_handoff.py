@@ -1,15 +1,17 @@
 """Keeps a source's copy frozen on an asynchronous standby that is promoted without the handoff.
 
 The standbys store the freeze before the handoff can commit. After a promotion, only the target
-knows whether it did, so the freeze ends only once the target has discarded its import.
+knows whether it did, so the freeze ends only once the target has revoked its prepare.
 """
 
+import asyncio
 from collections.abc import Callable
+from weakref import WeakValueDictionary
 
 from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.state.standbys import StandbyMonitor
-from tenantshift.protocol.commands import RevokeImport
+from tenantshift.protocol.commands import RevokeImport, RevokePrepare
 from tenantshift.protocol.errors import StaleEpochError
 from tenantshift.protocol.gateways import TIMELINE_QUERY
 from tenantshift.protocol.server_client import ServerClient
@@ -35,6 +37,7 @@ class AsynchronousFreezes:
     ) -> None:
         self._is_target_lost = is_target_lost
         self._replicated: set[CopyId] = set()
+        self._revocation_locks: WeakValueDictionary[CopyId, asyncio.Lock] = WeakValueDictionary()
         self._server = server
         self._standbys = standbys
         self._client = client
@@ -76,10 +79,21 @@ class AsynchronousFreezes:
             self.inherited.discard(move.source_copy)
         if move.source_copy not in self.inherited:
             return
-        target = move.target
-        request = RevokeImport(move.target_copy, server=target.name, incarnation=target.incarnation)
+        async with self._revocation_locks.setdefault(move.source_copy, asyncio.Lock()):
+            if move.source_copy in self.inherited:
+                await self._revoke_prepare(move)
+                self.inherited.discard(move.source_copy)
+
+    async def _revoke_prepare(self, move: MoveParameters) -> None:
+        """Discard the import only if a generation that this disk lacks may have prepared it."""
+        target, copy = move.target, move.target_copy
+        name, incarnation = target.name, target.incarnation
+        request = RevokePrepare(copy, self._server.generation, server=name, incarnation=incarnation)
         status = await self._client.call(target, request, DISCARD_TIMEOUT_SECONDS)
+        if status.role is CopyRole.IMPORTING:
+            return
+        discard = RevokeImport(copy, server=name, incarnation=incarnation)
+        status = await self._client.call(target, discard, DISCARD_TIMEOUT_SECONDS)
         if status.role not in (CopyRole.DELETING, None):
-            raise StaleEpochError(f"{target.name} has activated copy {move.target_copy}")
-        self.revoked_imports.add(move.target_copy)
-        self.inherited.discard(move.source_copy)
+            raise StaleEpochError(f"{target.name} has activated copy {copy}")
+        self.revoked_imports.add(copy)

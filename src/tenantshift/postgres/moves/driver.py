@@ -13,6 +13,7 @@ from tenantshift.postgres.access.transfer import ProvideAccess
 from tenantshift.postgres.fencing.database_gate import ClosureReason, DatabaseGate
 from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.lifecycle.copies import DatabaseLifecycle, build_rename_effects
+from tenantshift.postgres.lifecycle.partial_imports import build_mark_removal
 from tenantshift.postgres.lifecycle.usage import UsageTracker
 from tenantshift.postgres.moves.asynchronous_handoff import AsynchronousFreezes
 from tenantshift.postgres.moves.audit import list_unmanaged_data, scan_server
@@ -333,8 +334,13 @@ class PostgresDriver:
                 await self._close_import(copy)
                 await self.lifecycle.partial_imports.check_revival(copy)
                 self._rename = await self.lifecycle.plan_activation(copy, revived)
-            case records.ImportStaged(copy=copy):
+            case (
+                records.ImportStaged(copy=copy)
+                | records.PrepareRevoked(copy=copy)
+                | records.ImportResumed(move=MoveParameters(target_copy=copy))
+            ):
                 await self._close_import(copy)
+                return [build_mark_removal(copy)]  # The import is no longer prepared.
             case records.TenantDeleted(copy=copy):
                 # An operator may have restored the tenant's database under its name.
                 if self.ledger.state.get_role(copy) is CopyRole.ACTIVE:
@@ -358,6 +364,7 @@ class PostgresDriver:
                 self._end_cutover(move)
             case (
                 records.ImportStaged(copy=copy)
+                | records.PrepareRevoked(copy=copy)
                 | records.ImportResumed(move=MoveParameters(target_copy=copy))
             ):
                 await self._close_import(copy)  # A delayed batch may have opened it again.
@@ -439,7 +446,7 @@ class PostgresDriver:
 
     async def _provide_outgoing_move(self, move: MoveParameters) -> OutgoingMove:
         if move.target_copy in self._freezes.revoked_imports:
-            raise build_interruption_error(move.target_copy)
+            raise RefusedError(f"the source restarted, and revoked copy {move.target_copy}")
         await self._get_fence(move).check_open()
         return self._outgoing.setdefault(
             move.target_copy, OutgoingMove(self._outgoing_context, move)

@@ -1,6 +1,6 @@
 """Keeps a moving tenant's database closed after a restart, because the disk may lack its handoff.
 
-The target must revoke the import of an open export, which also invalidates a token in transit.
+The target must revoke the prepare of an open export, which also invalidates a token in transit.
 The catalog must know no other successor, because the disk may also lack the export.
 """
 
@@ -49,9 +49,10 @@ class UnknownHandoffs:
         self._freezes.inherited.update(c for c in copies if c.tenant in self._ledger.state.exports)
 
     async def hold_copies(self, undecided: list[CopyId]) -> None:
-        """Hold `undecided`, and the copy of each export whose import is not revoked now."""
+        """Hold `undecided`, and the copy of each export whose prepare is not revoked now."""
         exports = self._ledger.state.exports.values()
         moves = [export.move for export in exports if export.abort_reason is None]
+        moves = [move for move in moves if not move.is_stage_only]
         self._freezes.inherited.update(move.source_copy for move in moves)
         await gather_all(self._try_revocation(m) for m in moves if m.source_copy not in undecided)
         copies = {*self.held.list_copies(), *undecided, *self._freezes.inherited}
