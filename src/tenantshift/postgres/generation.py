@@ -38,6 +38,7 @@ from tenantshift.postgres.moves.start_check import StartCheck
 from tenantshift.postgres.routing.cancellation import CancellationConfirmer
 from tenantshift.postgres.routing.directory import Directory
 from tenantshift.postgres.routing.gateway_requests import GatewayRequests
+from tenantshift.postgres.schema.analysis import SchemaCache
 from tenantshift.postgres.schema.relation_oids import FormerOidMonitor
 from tenantshift.postgres.sql.hosts import PrimaryHost
 from tenantshift.postgres.sql.plpgsql import install_plpgsql
@@ -86,7 +87,13 @@ async def _start_driver(
         service,
         store,
         standbys,
-        ExportContext(server, context.network, context.gateways, settings.max_retained_wal_bytes),
+        ExportContext(
+            server,
+            context.network,
+            context.gateways,
+            settings.max_retained_wal_bytes,
+            SchemaCache(server),
+        ),
         context.get_passwords,
         context.get_connection_parameters,
     )

@@ -56,7 +56,7 @@ class Preflight:
         self._pool_modes = pool_modes
         self._driver = driver
         self._server = driver.server
-        self._trials = TrialRestorer(driver.server, driver.usage, driver.templates)
+        self._trials = TrialRestorer(driver.server, driver.usage, driver.templates, driver.schemas)
         self.upgrades = UpgradePreflight(driver)
         self._acceptance_lock = asyncio.Lock()
 

@@ -21,7 +21,11 @@ from tenantshift.postgres.schema.unsupported import find_blockers
 from tenantshift.postgres.sql.quoting import quote_identifier
 from tenantshift.postgres.transfer.lock_watchdog import open_watched_session
 from tenantshift.postgres.transfer.reader import MAX_INSPECTED_TABLE_COUNT, SourceReader
-from tenantshift.postgres.transfer.trial_restore import dump_trial_schema, estimate_trial_footprint
+from tenantshift.postgres.transfer.trial_restore import (
+    begin_trial_analysis,
+    dump_trial_schema,
+    estimate_trial_footprint,
+)
 from tenantshift.postgres.upgrades import comparison
 from tenantshift.postgres.upgrades.function_bodies import validate_function_bodies
 from tenantshift.postgres.upgrades.text_samples import (
@@ -76,7 +80,7 @@ class UpgradePreflight:
     def __init__(self, driver: PostgresDriver) -> None:
         self._driver = driver
         self._server = driver.server
-        self._schemas = OrderedDict[tuple[bytes, int], SchemaDefinition]()
+        self._schemas = OrderedDict[tuple[str, int], SchemaDefinition]()
         self._trials = OrderedDict[tuple[str, str], _Trial]()
         self._trial_lock = asyncio.Lock()
 
@@ -99,21 +103,22 @@ class UpgradePreflight:
         properties = await read_properties(server, database)
         roles = await read_schema_roles(server, database)
         async with open_watched_session(server, database, properties.client_encoding) as session:
+            analysis = await begin_trial_analysis(self._driver.schemas, session, roles)
             if await find_blockers(server, session):
                 return None
-            known = {key: s for (key, v), s in self._schemas.items() if v == target_version}
-            key, schema = await dump_trial_schema(server, session, properties, roles, known)
-            if schema:
+            dumped = await dump_trial_schema(session, analysis, properties)
+            if not (schema := self._schemas.get((dumped.fingerprint, target_version))):
                 names = {quote_identifier(r.name).encode(session.info.encoding) for r in roles}
-                known[key] = await asyncio.to_thread(remove_roles, schema, names, target_version)
-                _store_bounded(self._schemas, (key, target_version), known[key])
+                schema = await asyncio.to_thread(remove_roles, dumped, names, target_version)
+                _store_bounded(self._schemas, (dumped.fingerprint, target_version), schema)
             settings = properties.collect_settings(
                 (await read_database_roles(server, database)).roles
             )
             plan, sampler = await comparison.plan_upgrade(server, session, settings, target_version)
+            await analysis.check_unchanged()  # Other databases then share the plan's queries.
         text = await self._sample_text(database, properties, plan, sampler)
         footprint = await estimate_trial_footprint(self._driver.usage, database)
-        return _Upgrade(plan, text, properties, known[key], footprint)
+        return _Upgrade(plan, text, properties, schema, footprint)
 
     async def _sample_text(
         self,

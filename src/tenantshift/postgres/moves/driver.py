@@ -112,6 +112,7 @@ class PostgresDriver:
             server, service, self.ledger, self.names, self.usage, get_passwords, context.gateways
         )
         pacer = ImportPacer(server, self.usage.has_traffic, context.gateways.measure_round_trip)
+        self.schemas = context.schemas
         self.templates = TemplateCache(server, self.ledger, self.usage, pacer)
         self._checkpointer = ImportCheckpointer(server, self.usage, self.ledger)
         self._export_context = context

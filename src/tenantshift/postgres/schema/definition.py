@@ -2,8 +2,9 @@
 
 import asyncio
 import hashlib
+import re
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
 from msgspec import Struct
@@ -23,14 +24,19 @@ from tenantshift.postgres.schema.maintain_privilege import (
     omit_maintain_privilege,
 )
 from tenantshift.postgres.schema.properties import DatabaseProperties
-from tenantshift.postgres.schema.reference_systems import build_reference_system_scripts
 from tenantshift.postgres.schema.schema_roles import SchemaRole, create_normalizer
-from tenantshift.postgres.schema.script import DumpEntry, has_storage_setting, split_entries
+from tenantshift.postgres.schema.script import (
+    Address,
+    DumpEntry,
+    has_storage_setting,
+    split_entries,
+)
 from tenantshift.postgres.schema.unnamed_parameters import number_parameter, read_unnamed_parameters
 from tenantshift.postgres.schema.version_18_script import FIRST_ADAPTED_VERSION, adapt_to_version_18
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
 
+_PLAIN_NAME = re.compile(r"[\w-]+", re.ASCII)
 _NEWER_PREAMBLE_LINE = b"SET transaction_timeout = 0;\nSET client_encoding"
 
 
@@ -48,12 +54,17 @@ class SchemaDefinition(Struct, frozen=True):
     compressed_inventory: bytes
     required_features: list[str]
     source_version: int
+    new_role_names: dict[
+        str, str
+    ] = {}  # by those of the database that the entries were dumped from
 
     def get_entries(self, target_version: int) -> list[RestoreEntry]:
         """The first entry has the session's settings, and the last one ends every script."""
         entries = msgspec.msgpack.decode(
             zlib.decompress(self.compressed_entries), type=list[RestoreEntry]
         )
+        if self.new_role_names:
+            entries = _rename_roles(entries, self.new_role_names)
         if target_version >= FIRST_ADAPTED_VERSION > self.source_version:
             return [replace(entry, script=adapt_to_version_18(entry.script)) for entry in entries]
         if target_version >= FIRST_MAINTAIN_VERSION:
@@ -64,6 +75,32 @@ class SchemaDefinition(Struct, frozen=True):
         return msgspec.msgpack.decode(
             zlib.decompress(self.compressed_inventory), type=SchemaInventory
         )
+
+
+def is_plain_role_name(name: str) -> bool:
+    """Such a name has one spelling in every encoding, also inside a literal."""
+    return bool(_PLAIN_NAME.fullmatch(name))
+
+
+def _compile_names(names: Iterable[str]) -> re.Pattern[bytes]:
+    return re.compile(b'"(%s)"' % "|".join(names).encode())
+
+
+def has_replaceable_roles(script: bytes, roles: list[SchemaRole]) -> bool:
+    """Return whether each quoted name of one of `roles` in pg_dump's `script` means that role."""
+    names = [role.name for role in roles]
+    return all(map(is_plain_role_name, names)) and not (
+        names and _compile_names(names).search(create_normalizer(roles)(script))
+    )
+
+
+def _rename_roles(entries: list[RestoreEntry], new_names: dict[str, str]) -> list[RestoreEntry]:
+    pattern = _compile_names(new_names)
+    quoted = {old.encode(): b'"%s"' % new.encode() for old, new in new_names.items()}
+    return [
+        replace(entry, script=pattern.sub(lambda match: quoted[match[1]], entry.script))
+        for entry in entries
+    ]
 
 
 def hash_inventory(inventory: SchemaInventory, properties: DatabaseProperties) -> bytes:
@@ -91,6 +128,7 @@ async def dump_schema(
 async def build_definition(
     session: SqlSession,
     script: bytes,
+    row_scripts: dict[Address, bytes],
     inventory: SchemaInventory,
     properties: DatabaseProperties,
     roles: list[SchemaRole],
@@ -99,7 +137,6 @@ async def build_definition(
     await session.execute("SET LOCAL quote_all_identifiers = on")
     ending = f"\n{await build_correction_script(session)}{REACTIVATION_SCRIPT}"
     amendments = await read_amendments(session)
-    row_scripts = await build_reference_system_scripts(session)
     await session.execute("RESET quote_all_identifiers")
     index_orders = [] if has_storage_setting(script) else await read_index_orders(session)
     parameter_positions = await read_unnamed_parameters(session)

@@ -464,7 +464,7 @@ _OTHER_KINDS = (
 )
 
 # `initdb` creates its last array type a few transactions before it ends.
-_LAST_INITIAL_XID = f"""
+LAST_INITIAL_XID = f"""
 SELECT max(xmin::text::int8) FROM pg_depend
 WHERE classid = 'pg_type'::regclass AND objid < {FIRST_USER_OID} AND deptype = 'i'
 """
@@ -514,7 +514,7 @@ def build_inventory_query(role_oids: list[int], scope: InventoryScope) -> str:
     of built-in objects can have another name on each server.
     """
     return f"""
-    WITH last_initial_xid AS ({"SELECT -1" if scope is InventoryScope.ALL else _LAST_INITIAL_XID}),
+    WITH last_initial_xid AS ({"SELECT -1" if scope is InventoryScope.ALL else LAST_INITIAL_XID}),
     roles AS (
         SELECT jsonb_object_agg(oid, label) AS labels FROM (
             SELECT oid, 'superuser' FROM pg_authid WHERE rolsuper

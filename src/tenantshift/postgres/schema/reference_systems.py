@@ -10,8 +10,10 @@ from tenantshift.postgres.sql.session import SqlSession
 
 # Only the extension's script can set `extcondition`, which excludes the rows that it inserts.
 _TABLE_QUERY = """
-SELECT e.tableoid, e.oid, c.oid::regclass::text, condition
+SELECT e.tableoid, e.oid,
+    concat('"', replace(nspname, '"', '""'), '"."spatial_ref_sys"'), condition
 FROM pg_extension e, unnest(extconfig, extcondition) config(table_oid, condition), pg_class c
+JOIN pg_namespace n ON n.oid = relnamespace
 WHERE extname = 'postgis' AND c.oid = table_oid AND relname = 'spatial_ref_sys'
 """
 _COLUMNS = "srid, auth_srid, auth_name, srtext, proj4text"

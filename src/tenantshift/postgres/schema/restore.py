@@ -6,6 +6,7 @@ So several sessions create the indexes and the tables, most of which have a TOAS
 
 import asyncio
 import contextlib
+import hashlib
 import itertools
 import math
 import re
@@ -14,6 +15,7 @@ from collections.abc import Callable, Iterator
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.schema.definition import SchemaDefinition
+from tenantshift.postgres.schema.fingerprint import FingerprintReader
 from tenantshift.postgres.schema.inventory import find_different_object
 from tenantshift.postgres.schema.schema_roles import SchemaRole
 from tenantshift.postgres.schema.script import (
@@ -36,6 +38,7 @@ TABLES_PER_SESSION = 48
 """Opening a session costs as much CPU time as creating more than ten tables."""
 BATCH_STATEMENT_COUNT = 32
 """Each statement locks a few relations until its batch commits."""
+MAX_VERIFIED_PAIR_COUNT = 1000
 UNDUMPED_CHANGE_FIX = "undo the change to that object, or create the object again"
 
 _DISABLE_TRIGGERS = "SET session_replication_role = replica"
@@ -122,11 +125,24 @@ def join_batches(pieces: list[bytes]) -> Iterator[bytes]:
             yield piece[:-1] + rb"\;" if continues else piece
 
 
-async def verify_schema(
-    session: SqlSession, schema: SchemaDefinition, roles: list[SchemaRole]
-) -> None:
-    if difference := await find_different_object(session, roles, schema.get_inventory()):
-        raise SchemaMismatchError(difference)
+class SchemaVerifier:
+    """Databases with one fingerprint have the same inventory, so only the first one lists it."""
+
+    def __init__(self, server: PostgresServer) -> None:
+        self._fingerprints = FingerprintReader(server)
+        self._verified_pairs = deque[tuple[bytes, bytes]](maxlen=MAX_VERIFIED_PAIR_COUNT)
+
+    async def verify_schema(
+        self, session: SqlSession, schema: SchemaDefinition, roles: list[SchemaRole]
+    ) -> None:
+        """Nothing else may alter the session's database."""
+        fingerprint = await self._fingerprints.read_fingerprint(session, roles)
+        pair = fingerprint.digest, hashlib.sha256(schema.compressed_inventory).digest()
+        if pair in self._verified_pairs:
+            self._verified_pairs.remove(pair)
+        elif difference := await find_different_object(session, roles, schema.get_inventory()):
+            raise SchemaMismatchError(difference)
+        self._verified_pairs.append(pair)
 
 
 class SchemaRestorer:

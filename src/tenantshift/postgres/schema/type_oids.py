@@ -138,14 +138,13 @@ _ANNOTATION_UPDATES = ", ".join(
 
 async def build_type_oid_assignment(session: SqlSession) -> str | None:
     """Return a statement for the target, unless no OID can be preserved."""
-    if not await session.fetch_value(_CHANGING_TYPE_QUERY) and (
-        oids := await session.fetch_value(_OIDS_QUERY)
-    ):
+    ((is_used,),) = await session.fetch_schema_rows(_CHANGING_TYPE_QUERY)
+    if not is_used and (oids := await session.fetch_value(_OIDS_QUERY)):
         return _ASSIGNMENT.format(document=quote_literal(oids), annotations=_ANNOTATION_UPDATES)
     return None
 
 
 async def read_used_type_oids(session: SqlSession) -> str | None:
     """Return a JSON list of all types, unless `build_type_oid_assignment` covers them."""
-    is_used = await session.fetch_value(_CHANGING_TYPE_QUERY)
+    ((is_used,),) = await session.fetch_schema_rows(_CHANGING_TYPE_QUERY)
     return await session.fetch_value(_OIDS_QUERY) if is_used else None

@@ -253,7 +253,7 @@ async def find_unavoidable_differences(
     """
     differences = {}
     query = f"{_SERVER_POSITION_COLUMNS_QUERY} UNION ALL {_POSITION_USERS_QUERY}"
-    for name, kind in await session.fetch_rows(query):
+    for name, kind in await session.fetch_schema_rows(query):
         if name:  # An inherited column has none.
             differences[name] = (
                 f"{kind} {name} {'stores' if kind == 'column' else 'uses'} transaction IDs or "

@@ -3,7 +3,16 @@
 import asyncio
 import contextlib
 import hashlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Hashable,
+    Iterator,
+    Mapping,
+    MutableMapping,
+    Sequence,
+)
 from typing import Any
 
 import psycopg
@@ -122,6 +131,8 @@ class SqlSession:
         self.lock_holders = ""
         """Describes the transactions that the latest statement was seen to wait for."""
         self.is_preemptive = False
+        self.schema_results: MutableMapping[Hashable, Any] | None = None
+        """The cache of `fetch_schema_rows`."""
         self.cleanup = contextlib.ExitStack()
         """`close` runs its callbacks."""
         self.info = connection.info
@@ -255,6 +266,17 @@ class SqlSession:
         with self._run_operation(), self.watch_statement(self):
             cursor = await self._connection.execute(query, parameters or None)
             return await cursor.fetchall()
+
+    async def fetch_schema_rows(self, query: str) -> list[tuple[Any, ...]]:
+        """Return rows that databases with the same fingerprint share. Do not modify them.
+
+        They must not depend on OIDs, roles, settings, temporary objects or data.
+        """
+        results = {} if self.schema_results is None else self.schema_results
+        if query not in results:
+            results[query] = await self.fetch_rows(query)
+        rows: list[tuple[Any, ...]] = results[query]
+        return rows
 
     async def fetch_value(self, query: str, *parameters: object) -> Any:
         """Return the first column of the first row, or None."""

@@ -13,6 +13,7 @@ from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.postgres.fencing.advisory_locks import AdvisoryLocks
 from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.lifecycle.usage import MIN_TENANT_RATE
+from tenantshift.postgres.schema.analysis import SchemaCache
 from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.settings import read_owner_settings
 from tenantshift.postgres.sql.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
@@ -88,6 +89,7 @@ class ExportContext:
     network: Network
     gateways: GatewayClient
     max_retained_wal_bytes: int
+    schemas: SchemaCache
 
 
 class Export:
@@ -233,7 +235,13 @@ class Export:
         self._cleanup.callback(self._lock_watchdog.close)
         (await self._lock_watchdog.start()).add_done_callback(self._handle_completion)
         schema = SchemaExport(
-            server, database, properties, self._schema_session, self._sender, self._is_dumped
+            server,
+            self._context.schemas,
+            database,
+            properties,
+            self._schema_session,
+            self._sender,
+            self._is_dumped,
         )
         settings = await read_owner_settings(server, database, self._session)
         reader = SourceReader(self._session, settings.statement_values["search_path"])

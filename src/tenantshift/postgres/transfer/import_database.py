@@ -20,7 +20,7 @@ from tenantshift.postgres.schema.index_builds import IndexBuilder
 from tenantshift.postgres.schema.libraries import check_preloaded_libraries
 from tenantshift.postgres.schema.properties import apply_properties, reset_properties
 from tenantshift.postgres.schema.relation_oids import read_relation_oids, store_former_oids
-from tenantshift.postgres.schema.restore import PACED_SERVER_SESSION_COUNT, verify_schema
+from tenantshift.postgres.schema.restore import PACED_SERVER_SESSION_COUNT
 from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.schema.schema_roles import resolve_roles
 from tenantshift.postgres.schema.tablespaces import provide_tablespace
@@ -186,7 +186,8 @@ class ImportDatabase:
         if self.state is not ImportState.CLOSED:
             await reset_vacuum_counters(self.sessions)
             if not self._checkpoint.upgrade_statements:
-                checks.append(verify_schema(self.sessions[0], self._schema, self._roles))
+                verifier = self._context.templates.verifier
+                checks.append(verifier.verify_schema(self.sessions[0], self._schema, self._roles))
         self.close_sessions(kept_count=2)
         async with self._context.pacer.admit_statement():
             await gather_all(checks)

@@ -19,7 +19,6 @@ from tenantshift.postgres.schema.tables import (
     find_tables_newer_than_snapshot,
     read_table_sizes,
     read_table_versions,
-    read_tables,
 )
 from tenantshift.postgres.schema.type_oids import build_type_oid_assignment
 from tenantshift.postgres.sql.binary_copy import fetch_fields, format_copy_out
@@ -100,9 +99,7 @@ class RoundCopier:
             await self.stream.check_schema_names(self._session)
         snapshot = await self._session.fetch_value("SELECT pg_export_snapshot()")
         self._schema.start_copy(snapshot, footprint, original_name)
-        await self._session.execute("SAVEPOINT catalogs")  # Listing partitions locks them.
-        self._tables = await read_tables(self._session) | LARGE_OBJECT_TABLES
-        await self._session.execute("ROLLBACK TO catalogs", "RELEASE catalogs")
+        self._tables = await self._schema.read_tables(self._session) | LARGE_OBJECT_TABLES
         self._versions = await read_table_versions(self._session)
         tables = await self._measure_tables(self._tables)
         await self._sequences.read_initial_states()

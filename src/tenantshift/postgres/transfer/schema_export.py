@@ -4,19 +4,15 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable
 
-from tenantshift.concurrency.tasks import discard_future, gather_all
-from tenantshift.postgres.schema.definition import build_definition, dump_schema, hash_inventory
+from tenantshift.concurrency.tasks import gather_all
+from tenantshift.postgres.schema.analysis import SchemaCache
+from tenantshift.postgres.schema.definition import hash_inventory
 from tenantshift.postgres.schema.environment import read_environment
-from tenantshift.postgres.schema.inventory import find_different_object, read_inventory
 from tenantshift.postgres.schema.properties import DatabaseProperties, check_properties
 from tenantshift.postgres.schema.relation_oids import list_former_oids
 from tenantshift.postgres.schema.roles import check_roles_unchanged, read_database_roles
 from tenantshift.postgres.schema.schema_roles import read_schema_roles
-from tenantshift.postgres.schema.stamp import (
-    build_write_queries,
-    check_schema_stamp,
-    read_schema_stamp,
-)
+from tenantshift.postgres.schema.tables import SqlTable
 from tenantshift.postgres.schema.tablespaces import (
     check_tablespaces_unchanged,
     read_used_tablespaces,
@@ -42,6 +38,7 @@ class SchemaExport:
     def __init__(
         self,
         server: PostgresServer,
+        cache: SchemaCache,
         database: str,
         properties: DatabaseProperties,
         session: SqlSession,
@@ -49,6 +46,7 @@ class SchemaExport:
         is_dumped: asyncio.Event,
     ) -> None:
         self._server = server
+        self._cache = cache
         self._database = database
         self._properties = properties
         self._session = session
@@ -56,37 +54,46 @@ class SchemaExport:
         self._is_dumped = is_dumped
         self.is_session_idle = False
         """Whether the schema is described, so that `check_catalogs` can run."""
-        self._write_queries: list[str] = []
-        self._checked_writes: list[str] = []
 
     def start_copy(self, snapshot: str, footprint: Footprint, original_name: str | None) -> None:
         """`snapshot` must stay open until the sender has taken a step other than a `CopyIn`."""
+        self._analyzing = asyncio.create_task(self._begin_analysis(snapshot))
         beginning = self._sender.queue_pending_step(
-            self._describe_database(snapshot, footprint, original_name)
+            self._describe_database(footprint, original_name)
         )
         dump = self._sender.defer_step(self._dump_schema(snapshot, beginning))
         dump.add_done_callback(lambda _: self._is_dumped.set())
 
+    async def _begin_analysis(self, snapshot: str) -> None:
+        await self._session.execute(BEGIN_SNAPSHOT, f"SET TRANSACTION SNAPSHOT '{snapshot}'")
+        roles = await read_schema_roles(self._server, self._database)
+        self._analysis = await self._cache.begin_analysis(self._session, roles)
+
+    async def read_tables(self, session: SqlSession) -> dict[str, SqlTable]:
+        """Return the tables without their sizes. `session` has the snapshot of `start_copy`."""
+        await self._analyzing
+        self._analysis.attach_session(session)
+        return await self._analysis.read_tables(session)
+
     async def _describe_database(
-        self, snapshot: str, footprint: Footprint, original_name: str | None
+        self, footprint: Footprint, original_name: str | None
     ) -> BeginImport:
         server, session = self._server, self._session
-        await session.execute(BEGIN_SNAPSHOT, f"SET TRANSACTION SNAPSHOT '{snapshot}'")
+        await self._analyzing
         await refuse_unsupported_objects(server, session)
-        self._schema_roles = await read_schema_roles(server, self._database)
         self._roles = await read_database_roles(server, self._database)
         role_names = [role.name for role in self._roles.roles]
         settings = self._properties.collect_settings(self._roles.roles)
-        self._inventory = await read_inventory(session, self._schema_roles)
+        inventory = await self._analysis.read_inventory()
         self._tablespaces = await read_used_tablespaces(server, session, role_names, settings)
         return BeginImport(
             "the database",
             self._properties,
             await read_environment(server, session, self._properties, self._roles.roles),
             self._roles,
-            [role.name for role in self._schema_roles],
+            [role.name for role in self._analysis.roles],
             self._tablespaces,
-            hash_inventory(self._inventory, self._properties),
+            hash_inventory(inventory, self._properties),
             footprint,
             original_name,
             await list_former_oids(server, session, self._database),
@@ -94,21 +101,10 @@ class SchemaExport:
         )
 
     async def _dump_schema(self, snapshot: str, beginning: Awaitable[object]) -> CreateDatabase:
-        session, properties = self._session, self._properties
-        dump = asyncio.create_task(
-            dump_schema(self._server, self._database, snapshot, properties.client_encoding)
-        )
-        try:
-            await beginning
-            self._stamp = await read_schema_stamp(session)
-            script = await dump
-        finally:
-            discard_future(dump)
-        schema = await build_definition(
-            session, script, self._inventory, properties, self._schema_roles
-        )
-        await session.execute("COMMIT")
-        await self._check_stamp()  # pg_dump prints definitions that are newer than the snapshot.
+        await beginning
+        schema = await self._analysis.read_definition(snapshot, self._properties)
+        await self._session.execute("COMMIT")
+        await self._analysis.check_unchanged()
         self.is_session_idle = True
         return CreateDatabase("the database", schema)
 
@@ -117,25 +113,13 @@ class SchemaExport:
         settings = self._properties.collect_settings(self._roles.roles)
         session = await self._server.open_session(self._database, self._properties.client_encoding)
         with contextlib.closing(session):
+            self._analysis.attach_session(session)
             return await plan_upgrade(self._server, session, settings, target_version)
 
     async def check_catalogs(self) -> None:
-        await gather_all([self._check_stamp(), refuse_shared_objects(self._server, self._database)])
-
-    async def _check_stamp(self) -> None:
-        """Catalogs that nothing has written to since the last check need no new one."""
-        session = self._session
-        if not self._write_queries:
-            xid = await session.fetch_value("SELECT pg_snapshot_xmin(pg_current_snapshot())::xid")
-            self._write_queries = build_write_queries(xid)
-        writes = await session.evaluate_queries(self._write_queries)
-        if writes != self._checked_writes:
-            await check_schema_stamp(
-                session,
-                self._stamp,
-                lambda: find_different_object(session, self._schema_roles, self._inventory),
-            )
-            self._checked_writes = writes
+        await gather_all(
+            [self._analysis.check_unchanged(), refuse_shared_objects(self._server, self._database)]
+        )
 
     async def check_shared_objects(self) -> None:
         await check_properties(self._server, self._database, self._properties)

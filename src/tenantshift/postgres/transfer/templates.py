@@ -26,7 +26,7 @@ from tenantshift.postgres.schema.relation_oids import (
     reserve_oids,
     skip_former_oids,
 )
-from tenantshift.postgres.schema.restore import SchemaRestorer, verify_schema
+from tenantshift.postgres.schema.restore import SchemaRestorer, SchemaVerifier
 from tenantshift.postgres.schema.schema_roles import (
     SchemaRole,
     replace_owners_in_batches,
@@ -98,6 +98,7 @@ class TemplateCache:
     ) -> None:
         self._server = server
         self._restorer = SchemaRestorer(server, usage.has_traffic, pacer.admit_statement)
+        self.verifier = SchemaVerifier(server)
         self._pacer = pacer
         self._creation_lock = asyncio.Lock()
         self._drop_lock = asyncio.Lock()
@@ -392,7 +393,7 @@ class TemplateCache:
     ) -> set[int]:
         """Return the OIDs of its relations."""
         async with self._open_paced_session(database, properties.client_encoding) as session:
-            await verify_schema(session, schema, roles)
+            await self.verifier.verify_schema(session, schema, roles)
             return await read_relation_oids(session)
 
     async def _convert_to_template(

@@ -8,21 +8,18 @@ import asyncio
 import hashlib
 import re
 from collections import defaultdict
-from collections.abc import Container
 
 from tenantshift.postgres.lifecycle.usage import UsageTracker
+from tenantshift.postgres.schema.analysis import SchemaAnalysis, SchemaCache
 from tenantshift.postgres.schema.definition import (
     SchemaDefinition,
-    build_definition,
-    dump_schema,
-    hash_inventory,
 )
-from tenantshift.postgres.schema.inventory import find_different_object, read_inventory
+from tenantshift.postgres.schema.inventory import read_inventory
 from tenantshift.postgres.schema.inventory_query import InventoryScope
 from tenantshift.postgres.schema.properties import DatabaseProperties, read_properties
 from tenantshift.postgres.schema.restore import UNDUMPED_CHANGE_FIX, SchemaMismatchError
 from tenantshift.postgres.schema.schema_roles import SchemaRole, read_schema_roles
-from tenantshift.postgres.schema.stamp import check_schema_stamp, read_schema_stamp
+from tenantshift.postgres.schema.stamp import SchemaChangedError
 from tenantshift.postgres.schema.unsupported import refuse_unsupported_objects
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
@@ -47,35 +44,26 @@ SELECT true FROM pg_cast c WHERE oid >= 16384 AND NOT EXISTS (
 """
 
 
-async def dump_trial_schema(
-    server: PostgresServer,
-    session: SqlSession,
-    properties: DatabaseProperties,
-    roles: list[SchemaRole],
-    known_keys: Container[bytes],
-) -> tuple[bytes, SchemaDefinition | None]:
-    """Return the hash of the database's inventory, and its schema unless `known_keys` has that."""
+async def begin_trial_analysis(
+    cache: SchemaCache, session: SqlSession, roles: list[SchemaRole]
+) -> SchemaAnalysis:
+    """`dump_trial_schema` ends the snapshot that this begins."""
     await session.execute(BEGIN_SNAPSHOT, f"SET lock_timeout = '{LOCK_TIMEOUT_SECONDS}s'")
+    return await cache.begin_analysis(session, roles)
+
+
+async def dump_trial_schema(
+    session: SqlSession, analysis: SchemaAnalysis, properties: DatabaseProperties
+) -> SchemaDefinition:
     snapshot = await session.fetch_value("SELECT pg_export_snapshot()")
-    inventory = await read_inventory(session, roles)
-    key = hash_inventory(inventory, properties)
-    if key in known_keys:
-        await session.execute("COMMIT")
-        return key, None
-    await refuse_unsupported_objects(server, session)
-    stamp = await read_schema_stamp(session)
     timeout = f"--lock-wait-timeout={LOCK_TIMEOUT_SECONDS}s"
-    database, encoding = session.info.dbname, properties.client_encoding
-    script = await dump_schema(server, database, snapshot, encoding, timeout)
-    schema = await build_definition(session, script, inventory, properties, roles)
+    schema = await analysis.read_definition(snapshot, properties, timeout)
     await session.execute("COMMIT")
-    try:  # pg_dump prints definitions that are newer than the snapshot.
-        await check_schema_stamp(
-            session, stamp, lambda: find_different_object(session, roles, inventory)
-        )
-    except RefusedError as error:
+    try:
+        await analysis.check_unchanged()
+    except SchemaChangedError as error:
         raise UnavailableError(str(error)) from None
-    return key, schema
+    return schema
 
 
 async def estimate_trial_footprint(usage: UsageTracker, database: str) -> Footprint:
@@ -85,15 +73,20 @@ async def estimate_trial_footprint(usage: UsageTracker, database: str) -> Footpr
 
 class TrialRestorer:
     def __init__(
-        self, server: PostgresServer, usage: UsageTracker, templates: TemplateCache
+        self,
+        server: PostgresServer,
+        usage: UsageTracker,
+        templates: TemplateCache,
+        schemas: SchemaCache,
     ) -> None:
+        self._schemas = schemas
         self._server = server
         self._usage = usage
         self._templates = templates
         self._lock = asyncio.Lock()
         self._restorable_hashes: set[bytes] = set()
-        # By the roles, which a finding can name, and the hash of the whole inventory.
-        self._mismatches = defaultdict[tuple[SchemaRole, ...], dict[bytes, Finding]](dict)
+        # By the roles, which a finding can name, and the fingerprint of the dump.
+        self._mismatches = defaultdict[tuple[SchemaRole, ...], dict[str, Finding]](dict)
 
     async def find_restore_problems(self, session: SqlSession, database: str) -> list[Finding]:
         roles = await read_schema_roles(self._server, database)
@@ -118,28 +111,27 @@ class TrialRestorer:
         mismatches = self._mismatches[tuple(roles)]
         try:
             async with open_watched_session(server, database, encoding) as session:
-                key, schema = await dump_trial_schema(
-                    server, session, properties, roles, mismatches
-                )
+                analysis = await begin_trial_analysis(self._schemas, session, roles)
+                await refuse_unsupported_objects(server, session)
+                schema = await dump_trial_schema(session, analysis, properties)
         except UnavailableError as error:
             problem = f"its schema cannot be dumped now: {error}"
             return Finding("warning", problem, "check again when no migration is running")
         except RefusedError as error:
             return Finding("error", f"a dump of its schema fails: {error}", "alter that object")
         try:
-            if schema:
-                await self._restore_schema(key, database, properties, schema, roles)
+            if schema.fingerprint not in mismatches:
+                await self._restore_schema(database, properties, schema, roles)
         except BudgetExceededError as error:
             problem = f"there is no capacity for a trial restore: {error}"
             return Finding("warning", problem, "check again when the server has fewer tenants")
         except RefusedError as error:
             problem = f"a trial restore of its schema fails: {error}"
             return Finding("error", problem, "alter or drop that object")
-        return mismatches.get(key)
+        return mismatches.get(schema.fingerprint)
 
     async def _restore_schema(
         self,
-        key: bytes,
         database: str,
         properties: DatabaseProperties,
         schema: SchemaDefinition,
@@ -149,6 +141,6 @@ class TrialRestorer:
         try:
             await self._templates.try_restore(properties, schema, roles, footprint)
         except SchemaMismatchError as error:
-            self._mismatches[tuple(roles)][key] = Finding(
+            self._mismatches[tuple(roles)][schema.fingerprint] = Finding(
                 "error", error.problem, UNDUMPED_CHANGE_FIX
             )

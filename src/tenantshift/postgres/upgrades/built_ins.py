@@ -125,11 +125,11 @@ async def read_name_uses(
     """`settings` has the `name=value` items that the database's sessions can start with."""
     routines = {
         name: msgspec.json.decode(document, type=list[Routine])
-        for name, document in await session.fetch_rows(_OWN_ROUTINES_QUERY)
+        for name, document in await session.fetch_schema_rows(_OWN_ROUTINES_QUERY)
     }
     uses = NameUses(
         routines,
-        await session.fetch_rows(_OWN_NAMES_QUERY),
+        await session.fetch_schema_rows(_OWN_NAMES_QUERY),
         {name.text: code.subject for code in texts for name in code.names},
         {name.text: code.subject for code in texts for name in _list_identifiers(code)},
         {name.text: code.subject for code in texts for name in code.names if name.is_call},

@@ -116,7 +116,7 @@ class TextSampler:
         )
         low, high = sorted((session.major_version, target_version))
         self._changes_case = has_provider and low < FIRST_PROVIDER_CASE_VERSION <= high
-        for name, text_columns, columns in await session.fetch_rows(_TABLES_QUERY):
+        for name, text_columns, columns in await session.fetch_schema_rows(_TABLES_QUERY):
             search_columns = {
                 column: type_name
                 for column, type_name in columns

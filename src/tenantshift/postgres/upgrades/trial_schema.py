@@ -54,5 +54,6 @@ def remove_roles(
         schema,
         compressed_entries=zlib.compress(entries, 1),
         compressed_inventory=b"",
+        new_role_names={},
         source_version=target_version,
     )

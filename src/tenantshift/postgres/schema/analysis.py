@@ -1,0 +1,162 @@
+"""Analyzes a source's schema once for all databases that have its fingerprint."""
+
+import asyncio
+from collections import ChainMap, OrderedDict
+from collections.abc import Hashable
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from tenantshift.postgres.schema.definition import (
+    SchemaDefinition,
+    build_definition,
+    dump_schema,
+    has_replaceable_roles,
+    is_plain_role_name,
+)
+from tenantshift.postgres.schema.features import read_required_features
+from tenantshift.postgres.schema.fingerprint import CatalogFingerprint, FingerprintReader
+from tenantshift.postgres.schema.inventory import (
+    SchemaInventory,
+    find_different_object,
+    read_inventory,
+)
+from tenantshift.postgres.schema.properties import DatabaseProperties
+from tenantshift.postgres.schema.reference_systems import build_reference_system_scripts
+from tenantshift.postgres.schema.schema_roles import SchemaRole
+from tenantshift.postgres.schema.stamp import (
+    build_write_queries,
+    check_schema_stamp,
+    read_schema_stamp,
+)
+from tenantshift.postgres.schema.tables import SqlTable, read_tables
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
+
+MAX_CACHED_SCHEMA_COUNT = 16
+"""The analysis of 600 tables takes about 5 MB."""
+
+Results = dict[Hashable, Any]
+
+
+class _Dump(NamedTuple):
+    schema: SchemaDefinition
+    role_names: list[str]
+    has_replaceable_roles: bool
+
+
+class SchemaCache:
+    def __init__(self, server: PostgresServer) -> None:
+        self._server = server
+        self._fingerprints = FingerprintReader(server)
+        self._results = OrderedDict[bytes, Results]()
+
+    async def begin_analysis(
+        self, session: SqlSession, roles: list[SchemaRole]
+    ) -> "SchemaAnalysis":
+        """`session` has a snapshot, whose schema the analysis describes."""
+        fingerprint = await self._fingerprints.read_fingerprint(session, roles)
+        results = self._results.setdefault(fingerprint.digest, {})
+        self._results.move_to_end(fingerprint.digest)
+        if len(self._results) > MAX_CACHED_SCHEMA_COUNT:
+            self._results.popitem(last=False)
+        analysis = SchemaAnalysis(self._server, session, roles, fingerprint, results)
+        await analysis.read_baseline()
+        return analysis
+
+
+class SchemaAnalysis:
+    """PostgreSQL prints names and definitions from its newest catalogs, whatever the snapshot.
+
+    So a result is valid only after `check_unchanged`. Other databases get it only if that has
+    found no write to the catalogs at all, because a change that was reversed can have altered it.
+    """
+
+    def __init__(
+        self,
+        server: PostgresServer,
+        session: SqlSession,
+        roles: list[SchemaRole],
+        fingerprint: CatalogFingerprint,
+        shared_results: Results,
+    ) -> None:
+        self._server = server
+        self._session = session
+        self.roles = roles
+        self.fingerprint = fingerprint
+        self._shared_results = shared_results
+        self._own_results: Results = {}
+        self._results = ChainMap(self._own_results, shared_results)
+        self.attach_session(session)
+
+    def attach_session(self, session: SqlSession) -> None:
+        """Have `fetch_schema_rows` of `session`, which is on the same database, use the cache."""
+        session.schema_results = self._results
+
+    async def read_baseline(self) -> None:
+        session = self._session
+        xid = await session.fetch_value("SELECT pg_snapshot_xmin(pg_current_snapshot())::xid")
+        self._write_queries = build_write_queries(xid)
+        self._initial_writes = await session.evaluate_queries(self._write_queries)
+        self._checked_writes = self._initial_writes
+        self._stamp = await read_schema_stamp(session)
+
+    async def read_inventory(self) -> SchemaInventory:
+        """The first call needs the snapshot."""
+        if "inventory" not in self._results:
+            self._results["inventory"] = await read_inventory(self._session, self.roles)
+        inventory: SchemaInventory = self._results["inventory"]
+        return inventory
+
+    async def read_tables(self, session: SqlSession) -> dict[str, SqlTable]:
+        """Return the tables without their sizes. `session` has the same snapshot."""
+        if "tables" not in self._results:
+            await session.execute("SAVEPOINT catalogs")  # Listing partitions locks them.
+            self._results["tables"] = await read_tables(session), self.fingerprint.oids
+            await session.execute("ROLLBACK TO catalogs", "RELEASE catalogs")
+        tables, oids = self._results["tables"]
+        own_oids = dict(zip(oids, self.fingerprint.oids, strict=True))
+        return {name: replace(table, oid=own_oids[table.oid]) for name, table in tables.items()}
+
+    async def read_definition(
+        self, snapshot: str, properties: DatabaseProperties, *dump_options: str
+    ) -> SchemaDefinition:
+        """`snapshot` is the session's, and has been exported."""
+        session, names = self._session, [role.name for role in self.roles]
+        row_scripts = await build_reference_system_scripts(session)
+        key = "dump", repr(properties.creation_options), *row_scripts.values()
+        dump: _Dump | None = self._results.get(key)
+        if dump and dump.role_names == names:
+            return replace(dump.schema, required_features=await read_required_features(session))
+        if dump and dump.has_replaceable_roles and all(map(is_plain_role_name, names)):
+            return replace(
+                dump.schema,
+                required_features=await read_required_features(session),
+                new_role_names=dict(zip(dump.role_names, names, strict=True)),
+            )
+        database, encoding = session.info.dbname, properties.client_encoding
+        script = await dump_schema(self._server, database, snapshot, encoding, *dump_options)
+        inventory = await self.read_inventory()
+        schema = await build_definition(
+            session, script, row_scripts, inventory, properties, self.roles
+        )
+        is_replaceable = await asyncio.to_thread(has_replaceable_roles, script, self.roles)
+        self._results[key] = _Dump(schema, names, is_replaceable)
+        return schema
+
+    async def check_unchanged(self) -> None:
+        """Raise `SchemaChangedError` after DDL. The session must have ended the snapshot.
+
+        Catalogs that nothing has written to since the last check need no new stamp.
+        """
+        session, completed_results = self._session, dict(self._own_results)
+        writes = await session.evaluate_queries(self._write_queries)
+        if writes == self._initial_writes:
+            self._shared_results.update(completed_results)
+        elif writes != self._checked_writes:
+            await check_schema_stamp(session, self._stamp, self._find_dropped_object)
+            self._checked_writes = writes
+
+    async def _find_dropped_object(self) -> str | None:
+        inventory = self._results.get("inventory")
+        return inventory and await find_different_object(self._session, self.roles, inventory)
