@@ -27,6 +27,7 @@ from benchmarks.rebuild.local_fleet import run_local_fleet
 from benchmarks.rebuild.options import build_parser, parse_options
 
 OLD_VERSION = 15
+PEER_CONCURRENCIES = {"plain": 8, "tuned": 16}
 MACHINE_PORT_OFFSET = 3
 """Below --status-port. The script uses the two ports between."""
 
@@ -60,7 +61,9 @@ def build_postgres_parser() -> argparse.ArgumentParser:
     add("--floor-replay-seconds", type=float, default=0.43, help="the part of it that is replay")
     add("--script", choices=["plain", "tuned"], help="time this script instead of tenantshift")
     add("--plan", type=Path, help="the plain script repeats the moves of this result.json")
-    add("--peer-concurrency", type=int, default=8, help="databases into each target")
+    add(
+        "--peer-concurrency", type=int, help="databases into each target; None is 8, or 16 if tuned"
+    )
     add("--peer-bytes-per-second", type=float, default=math.inf, help="of each pipeline")
     add(
         "--peer-timeout-seconds",
@@ -79,6 +82,7 @@ def parse_postgres_options() -> argparse.Namespace:
     if options.script and not options.plan and not options.spare_count:
         parser.error("--script needs a --plan, or a --spare-count of at least 1")
     options.script = "plain" if options.plan else options.script
+    options.peer_concurrency = options.peer_concurrency or PEER_CONCURRENCIES.get(options.script)
     options.loaded_servers = options.servers
     options.spare_servers = [f"spare-{index}" for index in range(options.spare_count)]
     options.servers = options.loaded_servers + options.spare_servers

@@ -176,7 +176,8 @@ def format_machine_states(result: Result) -> Iterator[str]:
     for activity in sorted(usages, key=lambda name: (name == "all", -seconds[name])):
         usage, duration = usages[activity], seconds[activity]
         states = [sum(usage[name] for name in names) for names in CORE_STATES.values()]
-        cores = Counter({kind: usage[kind] / duration for kind in kinds}).most_common()
+        cores = Counter({kind: usage[kind] / duration for kind in kinds})
+        cores["other"] = sum(usage[name] for name in _BUSY_COUNTERS) / duration - cores.total()
         yield _format_row(
             activity,
             f"{duration / seconds['all']:.0%}",
@@ -184,7 +185,9 @@ def format_machine_states(result: Result) -> Iterator[str]:
             f"{usage['disk_busy_seconds'] / duration:.0%}",
             usage["disk_written_bytes"] / duration / 1e6,
             usage["sent_bytes"] / duration / 1e6,
-            ", ".join(f"{kind} {n:.2f}" for kind, n in cores if n >= MIN_LISTED_CORES),
+            ", ".join(
+                f"{kind} {n:.2f}" for kind, n in cores.most_common() if n >= MIN_LISTED_CORES
+            ),
         )
 
 

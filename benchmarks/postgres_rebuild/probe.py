@@ -11,15 +11,20 @@ import psycopg
 
 from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.guards import SECONDS_BEFORE_CUTOVER
-from tenantshift.verification.history import Move
 from tenantshift.verification.pause_probe import SECONDS_AFTER_CUTOVER
 
 WRITE_INTERVAL_SECONDS = 0.005
-POLL_INTERVAL_SECONDS = 0.2
+MIN_POLL_INTERVAL_SECONDS = 0.1
+MAX_POLL_SHARE = 0.2
+"""Limits the share of the time that an orchestrator spends on listing moves for the probes."""
 _WRITE = """
 WITH written AS (INSERT INTO public.traffic SELECT unnest(%s::bigint[]), '' ON CONFLICT DO NOTHING)
 SELECT inet_server_addr(), inet_server_port()
 """
+
+
+def _is_cutover_next(view: dict) -> bool:
+    return view["phase"] == "copying" and not view.get("stage_only")
 
 
 class PauseProbes:
@@ -30,7 +35,7 @@ class PauseProbes:
     ) -> None:
         self._get_conninfo, self._acknowledged_ids = get_conninfo, acknowledged_ids
         self._row_ids = itertools.count(-2, -1)  # The traffic's IDs are not negative.
-        self._open_moves: list[Move] = []
+        self._open_ids: set[str] = set()
         self.pause_seconds: dict[str, float] = {}
 
     @contextlib.contextmanager
@@ -39,12 +44,19 @@ class PauseProbes:
         probes: dict[str, Future[None]] = {}
 
         def start_probes() -> None:
-            while not is_stopped.wait(POLL_INTERVAL_SECONDS):
-                self._open_moves = admin.list_moves()
+            interval_seconds = MIN_POLL_INTERVAL_SECONDS
+            while not is_stopped.wait(interval_seconds):
+                requested_at = time.monotonic()
+                views = admin.list_items("/v1/moves")
+                request_seconds = time.monotonic() - requested_at
+                interval_seconds = max(MIN_POLL_INTERVAL_SECONDS, request_seconds / MAX_POLL_SHARE)
+                self._open_ids = {view["id"] for view in views}
                 free_count = max_probe_count - sum(not probe.done() for probe in probes.values())
-                new = [m for m in self._open_moves if m.phase == "copying" and m.id not in probes]
-                for move in new[:free_count]:
-                    probes[move.id] = executor.submit(self._probe_move, move)
+                new = [v for v in views if _is_cutover_next(v) and v["id"] not in probes]
+                for view in new[:free_count]:
+                    probes[view["id"]] = executor.submit(
+                        self._probe_move, view["id"], view["tenant"]
+                    )
 
         with ThreadPoolExecutor(max_probe_count + 1) as executor:
             following = executor.submit(start_probes)
@@ -53,26 +65,26 @@ class PauseProbes:
             finally:
                 is_stopped.set()
                 following.exception()
-                self._open_moves = []
+                self._open_ids = set()
         for future in (following, *probes.values()):
             future.result()
 
-    def _probe_move(self, move: Move) -> None:
+    def _probe_move(self, move_id: str, tenant: str) -> None:
         """Latency counts from the due time. Overdue writes are sent together."""
         writes: list[tuple[float, float]] = []  # due and completion times
         source = cutover_due_at = cutover_at = None
-        with contextlib.closing(self._send_writes(move.tenant)) as results:
+        with contextlib.closing(self._send_writes(tenant)) as results:
             for due_at, server in results:
                 writes.append((due_at, time.time()))
                 source = source or server
                 if cutover_at is None and server != source:
                     cutover_due_at, cutover_at = writes[-1]
-                if cutover_at is None and all(m.id != move.id for m in self._open_moves):
+                if cutover_at is None and move_id not in self._open_ids:
                     return  # It began after the cutover, or the move rolled back.
                 if cutover_at and time.time() > cutover_at + SECONDS_AFTER_CUTOVER:
                     break
         window_start = cutover_due_at - SECONDS_BEFORE_CUTOVER
-        self.pause_seconds[move.id] = max(end - due for due, end in writes if end >= window_start)
+        self.pause_seconds[move_id] = max(end - due for due, end in writes if end >= window_start)
 
     def _send_writes(self, tenant: str) -> Iterator[tuple[float, tuple]]:
         """Yields each acknowledged batch's first due time and server. It reconnects as needed."""
