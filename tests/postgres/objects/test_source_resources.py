@@ -192,7 +192,11 @@ def test_read_views_of_a_crashed_agent_are_dropped(servers, failpoint_name):
     operation_id = pair.start_move("dump")
     failpoint.wait_until_hit()
     agent.kill()
+    resumption = servers.cluster.arm_failpoint("postgres.before_batch", "suspend")
     agent.start()
+    with resumption.keep_suspended():  # The new transfer has not touched the views yet.
+        servers.cluster.run_json("cancel", operation_id)
+        servers.cluster.wait_for_operation(operation_id)
     assert pair.finish_move(operation_id)["phase"] == "rolled_back"
     with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as connection:
         wait_until(lambda: not fetch_value(connection, VIEW_COUNT_QUERY), "the views are dropped")

@@ -19,6 +19,7 @@ from tenantshift.postgres.schema.settings import read_owner_settings
 from tenantshift.postgres.sql.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.state.gateway_client import GatewayClient
+from tenantshift.postgres.transfer.catch_up import MIN_SLOT_WAIT_SECONDS, CatchUp
 from tenantshift.postgres.transfer.change_stream import ChangeStream
 from tenantshift.postgres.transfer.client_pause import check_locks_are_brief, pause_clients
 from tenantshift.postgres.transfer.lock_watchdog import LockWatchdog
@@ -36,7 +37,6 @@ from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.postgres.transfer.work_gate import WorkGate
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import (
-    FailureCause,
     MoveWaitingError,
     NotPrimaryError,
     RefusedError,
@@ -49,23 +49,14 @@ from tenantshift.protocol.network import Network
 from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY
 from tenantshift.protocol.types import Footprint, MoveParameters, Strategy
 
-SHORT_ROUND_SECONDS = 0.05
-MIN_ROUND_SPEEDUP = 1.25
-"""Catching up ends when a round is short, or is not this much faster than the one before it."""
 GRACE_FRACTION = 0.25
 """The part of `max_write_pause` that a freeze waits for open transactions."""
 WATCHDOG_INTERVAL_SECONDS = 0.5
-MIN_SLOT_WAIT_SECONDS = 1.0
 MAX_SLOT_WAIT_SECONDS = 8.0
 SLOT_WAIT_BYTES_PER_SECOND = 100 << 20
 """A large tenant waits longer for its slot, because it costs more to begin without one."""
 MAX_SCANNED_BYTES = 128 << 20
 """Scanning a smaller tenant in each round takes less time than one DROP DATABASE."""
-MAX_SCANNED_ROUND_SECONDS = 0.1
-"""A small tenant whose copy was staged gets a slot only if its rounds take longer."""
-MAX_UNSTREAMED_ROUND_SECONDS = 1.0
-"""A `stream` move without a slot cuts over nevertheless if its rounds are this short."""
-UNSTREAMED_RETRY_SECONDS = 30.0
 
 _WATCHDOG_QUERY = f"""
 WITH own AS (
@@ -132,7 +123,7 @@ class Export:
         self._tasks: set[asyncio.Task[None]] = set()
         self._fencing: asyncio.Task[None] | None = None
         self._unlocking: asyncio.Task[None] | None = None
-        self._needs_stream = self._is_waiting = False
+        self._is_waiting = False
         self._is_admitted, self._is_dumped = asyncio.Event(), asyncio.Event()
         self._copying = self._start_task(self._copy_everything(footprint, original_name))
         self._start_task(self._occupy_gate())
@@ -140,20 +131,18 @@ class Export:
 
     async def stage(self, report_progress: ProgressCallback) -> None:
         self._report_progress = report_progress
-        await self._wait_for_task(self._copying)
+        await self._wait_for_copy()
         self._copying = self._start_task(self._close_import())
         await self._wait_for_task(self._copying)
 
     async def catch_up(self, report_progress: ProgressCallback, suspends_work: bool = True) -> None:
         self._report_progress = report_progress
-        await self._wait_for_task(self._copying)
+        await self._wait_for_copy()
         if blocker := await self._fence.find_long_transaction(self._grace_seconds):
             raise UnavailableError(f"the cutover waits, because {blocker}")
         await check_locks_are_brief(self._locks, self._grace_seconds)
         self._copying = self._start_task(self._prepare_cutover(suspends_work))
         await self._wait_for_task(self._copying)
-        if self._needs_stream and self._stream and not self._stream.is_started:
-            raise MoveWaitingError(self._stream.obstacle)
 
     async def freeze(self) -> FreezePoint:
         self._fencing = self._start_task(self._block_writes())
@@ -202,6 +191,11 @@ class Export:
             logger.error("export_failed", database=self._database, exc_info=error)
             self._stop(RefusedError(f"the export failed: {error!r}"))
 
+    async def _wait_for_copy(self) -> None:
+        """A wait that an earlier call has reported does not repeat."""
+        with contextlib.suppress(MoveWaitingError):
+            await self._wait_for_task(self._copying)
+
     async def _wait_for_task(self, task: asyncio.Task[None]) -> None:
         await asyncio.wait([task])
         if self._failure:
@@ -248,6 +242,7 @@ class Export:
         await reader.prepare_session()
         self._rounds = RoundCopier(self._session, reader, schema, self._stream, self._sender)
         self._cleanup.callback(self._rounds.close)
+        self._catch_up = CatchUp(self._move, self._rounds, self._start_stream)
         try:
             await self._rounds.copy_everything(
                 footprint, original_name, settings, is_resumed, self._move.is_stage_only
@@ -282,9 +277,10 @@ class Export:
         await session.execute("SET lock_timeout = 0")  # The move's own timeouts apply.
         return session
 
-    async def _start_stream(self, timeout_seconds: float) -> None:
+    async def _start_stream(self, timeout_seconds: float) -> ChangeStream:
         self._stream = ChangeStream(self._server, await self._open_session(replication="database"))
         await self._stream.try_start(timeout_seconds)
+        return self._stream
 
     def _choose_slot_timeout(self, size_bytes: int) -> float:
         """A slot waits for each DROP DATABASE, and a drain runs those most of the time."""
@@ -303,51 +299,7 @@ class Export:
             await self._sender.add_step(BeginCutover("the database", self._request_rate))
             await self._sender.verify_results()
             self._gate.renew_cutover(self._move.target_copy)
-        await self._shorten_rounds()
-
-    async def _shorten_rounds(self) -> None:
-        max_seconds = self._move.max_write_pause_ms / 1000
-        if self._stream and self._needs_stream and not self._stream.is_started:
-            await self._stream.try_start(MIN_SLOT_WAIT_SECONDS)
-            if self._stream.is_started:
-                await self._rounds.copy_changes()  # The stream covers the rounds after this one.
-            elif self._rounds.get_idle_seconds() < UNSTREAMED_RETRY_SECONDS:
-                return
-        seconds = await self._repeat_rounds()
-        is_slow = seconds > min(MAX_SCANNED_ROUND_SECONDS, max_seconds)
-        if is_slow and not self._stream and self._move.strategy is Strategy.STREAM:
-            await self._start_stream(MIN_SLOT_WAIT_SECONDS)
-            self._rounds.stream = self._stream
-            await self._rounds.copy_changes()
-            seconds = await self._repeat_rounds()
-        if self._stream and not self._stream.is_started:
-            self._needs_stream = seconds > min(MAX_UNSTREAMED_ROUND_SECONDS, max_seconds)
-        elif seconds > max_seconds:
-            raise self._build_pause_error(seconds)
-
-    async def _repeat_rounds(self) -> float:
-        """Return the duration of a round, once it no longer decreases."""
-        while True:
-            previous_seconds = self._rounds.last_round_seconds
-            await self._rounds.copy_changes()
-            seconds = self._rounds.last_round_seconds
-            if seconds < SHORT_ROUND_SECONDS or seconds * MIN_ROUND_SPEEDUP > previous_seconds:
-                return min(seconds, previous_seconds)
-
-    def _build_pause_error(self, seconds: float) -> RefusedError:
-        cause = FailureCause.TENANT
-        if tables := ", ".join(self._rounds.recopied_keyless_tables[:3]):
-            reason = f"each change to {tables} needs a full copy: give the table a primary key"
-        elif self._stream:
-            reason = "rows change faster than they are copied: move the tenant when it is less busy"
-        else:
-            reason = "each round of a dump scans every table: use the stream strategy"
-            cause = FailureCause.STRATEGY
-        return RefusedError(
-            f"the write pause would last {seconds:.1f} s, because {reason}, "
-            "or raise max_write_pause_ms",
-            cause=cause,
-        )
+        await self._catch_up.shorten_rounds()
 
     async def _block_writes(self) -> None:
         await pause_clients(
