@@ -7,7 +7,6 @@ from unittest import mock
 from tenantshift.catalog.admission import MoveRequest
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.dbserver.serving.driver import StandinDriver
-from tenantshift.handoff import cutover
 from tenantshift.handoff.target import Target
 from tenantshift.orchestrator.workflows import staged_moves
 from tenantshift.orchestrator.workflows.moves import cancel_move, resume_move, start_move
@@ -55,8 +54,7 @@ def add_staging(run_schedule):
 
         with (
             block_cutovers(is_blocked),
-            mock.patch.object(cutover, "MIN_BLOCKED_FRACTION", 0),
-            mock.patch.object(staged_moves, "RESUMPTION_DELAY_SECONDS", 0.5),
+            mock.patch.object(staged_moves, "INTERVALS_PER_DEADLINE", 2000),
         ):
             operator = asyncio.create_task(_operate(fleet, end_time))
             await run_schedule(fleet)

@@ -180,7 +180,7 @@ def admit_resumption(
         phase=MovePhase.COPYING,
         run_number=move.run_number + 1,
         is_stage_only=is_stage_only,
-        is_escalated=is_escalated,
+        escalated_run_count=move.escalated_run_count + is_escalated,
         is_source_staged=False,
         is_target_staged=False,
     ).add_event(MoveEvent(transaction.wall_time, MovePhase.COPYING))

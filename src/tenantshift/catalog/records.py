@@ -235,8 +235,8 @@ class MoveRecord(Record, frozen=True, kw_only=True):
     is_source_staged: bool = False  # counted in the source's `staged_export_count`
     blocker: str | None = None  # what prevented the cutover of the last run
     blocked_at: float | None = None  # when a blocker first ended a run
-    is_escalated: bool = False  # as in `MoveParameters`
-    ends_blocking_sessions: bool = False  # once the move is escalated
+    escalated_run_count: int = 0  # that began after the deadline of a blocked cutover
+    ends_blocking_sessions: bool = False  # from the second of those runs on
 
     @property
     def source_copy(self) -> CopyId:

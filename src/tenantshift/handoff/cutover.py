@@ -34,8 +34,6 @@ UNFROZEN_TO_FROZEN_RATIO = 4
 """After a failed freeze the tenant runs this many times as long, which keeps 80% of its goodput."""
 PAUSED_CATCH_UP_INTERVAL_SECONDS = 1.0
 TOKEN_TIMEOUT_SECONDS = 1.0
-MIN_BLOCKED_FRACTION = 1 / 3
-"""The part of `progress_timeout_seconds` for which a blocked run keeps its slots at least."""
 
 logger = structlog.get_logger()
 
@@ -65,7 +63,7 @@ class Cutover:
         self._get_time = asyncio.get_running_loop().time
         self._is_token_delivered = False
         self._started_at = self._get_time()
-        self._blocked_deadline: float | None = None
+        self._blocked_deadline = math.inf
         self._blocker = ""  # of the latest attempt
         self.move = move
         self.copied_bytes = 0
@@ -121,25 +119,13 @@ class Cutover:
                 return
             await self.unfreeze()
             frozen_seconds = self._get_time() - frozen_at
-            retry_seconds = max(delay_seconds, frozen_seconds * UNFROZEN_TO_FROZEN_RATIO)
-            self._check_blocked_deadline(retry_seconds)
-            await asyncio.sleep(retry_seconds)
-        self._check_blocked_deadline(math.inf)
+            await asyncio.sleep(max(delay_seconds, frozen_seconds * UNFROZEN_TO_FROZEN_RATIO))
+        if self._blocker:
+            raise _BlockedTooLongError(self._blocker)
         raise RefusedError(
             f"{len(RETRY_DELAYS_SECONDS)} cutover attempts failed: {self.stall.last_error}",
             cause=self.stall.last_cause,
         )
-
-    def _check_blocked_deadline(self, wait_seconds: float = 0.0) -> None:
-        """A resumption may repeat this run's work, so the run waits as long as that work took."""
-        if not self._blocker:
-            return
-        now = self._get_time()
-        if self._blocked_deadline is None:
-            min_seconds = self.move.progress_timeout_seconds * MIN_BLOCKED_FRACTION
-            self._blocked_deadline = now + max(min_seconds, now - self._started_at)
-        if now + wait_seconds >= self._blocked_deadline:
-            raise _BlockedTooLongError(self._blocker)
 
     def _is_paused(self) -> bool:
         export = self._primary.state.find_export(self.move)
@@ -150,11 +136,12 @@ class Cutover:
 
     async def _catch_up(self) -> None:
         async def copy_unless_blocked(move: MoveParameters, report: ProgressCallback) -> None:
-            self._check_blocked_deadline()
+            if self._blocker and self._get_time() >= self._blocked_deadline:
+                raise _BlockedTooLongError(self._blocker)
             await self._driver.copy_until_caught_up(move, report)
 
-        self._blocker = ""
         await self._copy(copy_unless_blocked)
+        self._blocker = ""
 
     async def _copy(
         self, transfer: Callable[[MoveParameters, ProgressCallback], Awaitable[None]]
@@ -191,6 +178,7 @@ class Cutover:
         entry = self._primary.state.copies.get(move.source_copy)
         tenant_id = entry.tenant_id if entry else ""  # The freeze refuses an absent copy.
         await reach_task_failpoint("server.before_freeze")
+        point = None
         try:
             async with asyncio.timeout(timeout_seconds):
                 point = await self._driver.freeze(move)
@@ -210,8 +198,12 @@ class Cutover:
             check_prepared_lsn(point, prepared_lsn)
         except TimeoutError:
             message = f"not prepared within max_write_pause_ms={move.max_write_pause_ms}"
-            cause = FailureCause.STRATEGY if move.strategy is Strategy.DUMP else None
-            self._record_error(UnavailableError(message, cause=cause))
+            if move.strategy is Strategy.DUMP:
+                self._record_error(UnavailableError(message, cause=FailureCause.STRATEGY))
+            elif point is None and not move.is_escalated:  # A longer pause may suffice.
+                self._record_error(CutoverBlockedError(message))
+            else:
+                self._record_error(UnavailableError(message))
         except TRANSIENT_ERRORS as error:
             self._record_error(error)
         else:
@@ -255,3 +247,9 @@ class Cutover:
             logger.info("export_retrying", move_id=self.move.move_id, error=str(error))
         self.stall.record_error(error)
         self._blocker = str(error) if isinstance(error, CutoverBlockedError) else ""
+        if self._blocker and self._blocked_deadline == math.inf:
+            # A resumption may repeat this run's work, so the run waits as long as that work took.
+            now = self._get_time()
+            self._blocked_deadline = now + max(
+                self.move.min_blocked_seconds, now - self._started_at
+            )

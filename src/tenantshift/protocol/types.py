@@ -229,7 +229,8 @@ class MoveParameters(Struct, frozen=True, kw_only=True):
     """Counts the resumptions of a staged move. The fields below are constant within a run."""
     is_stage_only: bool = False  # The run ends with a staged copy, and never cuts over.
     is_escalated: bool = False  # Sessions have blocked the cutover until a deadline.
-    ends_blocking_sessions: bool = False  # only in an escalated run
+    ends_blocking_sessions: bool = False  # only after an escalated run has failed
+    min_blocked_seconds: float = 20.0  # A run whose cutover is blocked keeps its slots this long.
 
     @property
     def source_copy(self) -> CopyId:

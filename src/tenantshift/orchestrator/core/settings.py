@@ -26,7 +26,7 @@ class OrchestratorSettings(ProcessSettings, frozen=True, kw_only=True):
         float, Meta(gt=0, description="a move that makes no progress for this long rolls back")
     ] = 60.0
     blocked_cutover_deadline_seconds: Annotated[
-        float, Meta(ge=0, description="a cutover that sessions block for this long escalates")
+        float, Meta(gt=0, description="a cutover that sessions block for this long escalates")
     ] = 120.0
     rebalancer_enabled: Annotated[bool, Meta(description="rebalance continuously")] = True
     rebalancer_dead_band: Annotated[

@@ -16,6 +16,7 @@ from tenantshift.orchestrator.core.command_sender import (
 )
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.workflows.moves import advance_move
+from tenantshift.orchestrator.workflows.staged_moves import get_blocked_interval
 from tenantshift.protocol.commands import (
     AbortExport,
     ActivateImport,
@@ -248,7 +249,7 @@ class MoveSteps:
         move, settings = self._move, self._core.settings
         source = self._get_endpoint(move.source, move.source_incarnation)
         pause_ms = settings.max_write_pause_ms or DRIVERS[source.driver].default_max_write_pause_ms
-        if move.is_escalated:
+        if move.escalated_run_count:
             pause_ms = max(pause_ms, ESCALATED_WRITE_PAUSE_MS)
         return MoveParameters(
             move_id=move.id,
@@ -262,8 +263,9 @@ class MoveSteps:
             pause=move.pause,
             run_number=move.run_number,
             is_stage_only=move.is_stage_only,
-            is_escalated=move.is_escalated,
-            ends_blocking_sessions=move.is_escalated and move.ends_blocking_sessions,
+            is_escalated=move.escalated_run_count > 0,
+            ends_blocking_sessions=move.ends_blocking_sessions and move.escalated_run_count > 1,
+            min_blocked_seconds=get_blocked_interval(settings),
             max_write_pause_ms=pause_ms,
             progress_timeout_seconds=settings.move_progress_timeout_seconds,
         )

@@ -17,24 +17,27 @@ _OWN_KEYS = ", ".join(
 _LOCKS = f"""pg_locks
 WHERE locktype = 'advisory' AND (classid, objid, objsubid) NOT IN ({_OWN_KEYS})
     AND database = (SELECT oid FROM pg_database WHERE datname = {{database}})"""
-MAY_END_HOLDERS = f"""EXISTS (
+_HAS_END_SETTING = f"""EXISTS (
     SELECT FROM pg_db_role_setting
     WHERE setdatabase = (SELECT oid FROM pg_database WHERE datname = {{database}})
         AND setrole = 0 AND '{END_LOCK_HOLDERS_SETTING}=on' = ANY(setconfig))"""
-"""An SQL condition: the operator lets cutovers of `{database}` end the holders' sessions."""
 # A lock without a PID belongs to a prepared transaction, for which the fence waits anyway.
 _HOLDERS_QUERY = f"""
 SELECT pid, format('%s/%s', classid, objid) FROM {_LOCKS}
-    AND granted AND pid IS NOT NULL AND NOT {MAY_END_HOLDERS}
+    AND granted AND pid IS NOT NULL AND NOT {{may_end}}
 """
 HOLDER_DESCRIPTION_QUERY = f"""
 SELECT format('the session of pid %s holds an advisory lock (%s)', pid, key) || '{_REMEDY}'
 FROM ({_HOLDERS_QUERY}) holders(pid, key) WHERE pid <> ALL({{own_pids}}) LIMIT 1
 """
-"""Describes one holder in `{database}` other than `{own_pids}`, if there is any."""
+"""Describes one holder in `{database}` other than `{own_pids}`, unless `{may_end}` is true."""
+PREPARED_TRANSACTIONS_QUERY = """
+SELECT format('prepared transaction %L is unresolved', gid) FROM pg_prepared_xacts
+WHERE database = {database} AND prepared < {started_before}
+"""
 _END_WAITERS_STATEMENT = f"""
 SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-WHERE backend_xid IS NULL AND {MAY_END_HOLDERS}
+WHERE backend_xid IS NULL AND {{may_end}}
     AND pid IN (SELECT pid FROM {_LOCKS} AND NOT granted)
 """
 
@@ -48,19 +51,33 @@ def describe_holder(holder: LockHolder) -> str:
     return f"the session of pid {holder.pid} holds an advisory lock ({holder.key}){_REMEDY}"
 
 
+def build_lock_literals(database: str, ends_sessions: bool) -> dict[str, str]:
+    """`may_end` is an SQL condition: the operator lets this cutover end the holders' sessions."""
+    literal = quote_literal(database)
+    may_end = "true" if ends_sessions else _HAS_END_SETTING.format(database=literal)
+    return {"database": literal, "may_end": may_end}
+
+
 class AdvisoryLocks:
-    def __init__(self, server: PostgresServer, database: str) -> None:
+    def __init__(self, server: PostgresServer, database: str, ends_sessions: bool = False) -> None:
         self._server = server
-        self._database = quote_literal(database)
+        self._literals = build_lock_literals(database, ends_sessions)
+        self.ends_sessions = ends_sessions
+        """Whether the fence will end every session, whatever it holds or has open."""
 
     async def list_holders(self) -> set[LockHolder]:
-        """Return the holders for which a cutover must wait: none with `MAY_END_HOLDERS`."""
-        rows = await self._server.fetch_rows(_HOLDERS_QUERY.format(database=self._database))
+        """Return the holders for which a cutover must wait: none if it may end them."""
+        rows = await self._server.fetch_rows(_HOLDERS_QUERY.format(**self._literals))
         return {LockHolder(*row) for row in rows}
 
+    async def find_prepared_transaction(self) -> str | None:
+        """Describe one. It may hold advisory locks, and a cutover waits for it in any case."""
+        query = PREPARED_TRANSACTIONS_QUERY.format(started_before="'infinity'", **self._literals)
+        return next(iter(await self._server.fetch_column(f"{query} LIMIT 1")), None)
+
     async def end_waiters(self) -> None:
-        """With `MAY_END_HOLDERS`, end the sessions that wait for a lock and have written nothing.
+        """If holders may be ended, end the sessions that wait for a lock and have not written.
 
         The standby of a leader election would otherwise keep its transaction open forever.
         """
-        await self._server.execute(_END_WAITERS_STATEMENT.format(database=self._database))
+        await self._server.execute(_END_WAITERS_STATEMENT.format(**self._literals))

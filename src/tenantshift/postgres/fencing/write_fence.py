@@ -7,14 +7,30 @@ out. The export's own sessions are already connected and never need to reconnect
 
 from collections.abc import Sequence
 
-from tenantshift.postgres.fencing.advisory_locks import HOLDER_DESCRIPTION_QUERY, MAY_END_HOLDERS
+from tenantshift.postgres.fencing.advisory_locks import (
+    HOLDER_DESCRIPTION_QUERY,
+    PREPARED_TRANSACTIONS_QUERY,
+    build_lock_literals,
+)
 from tenantshift.postgres.fencing.legacy_markers import build_login_block_removal
 from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import TERMINATION_TIMEOUT_SECONDS, PostgresServer
 from tenantshift.postgres.sql.session import BLOCKED_SQLSTATE, SqlBusyError, SqlError
-from tenantshift.protocol.errors import FailureCause, RefusedError, UnavailableError
+from tenantshift.protocol.errors import (
+    CutoverBlockedError,
+    FailureCause,
+    RefusedError,
+    UnavailableError,
+)
+from tenantshift.protocol.types import MoveParameters
+
+GRACE_FRACTION = 0.25
+"""The part of `max_write_pause` that a freeze waits for open transactions."""
+MAX_ENDING_GRACE_SECONDS = 2.0
+"""A run that ends the blocking sessions follows one that has waited for them in vain."""
 
 _CLOSED_SQLSTATE = "TS002"
+_TENANT_BLOCKS_SQLSTATE = "TS004"
 
 # These run on the server, because each round trip would prolong the write pause.
 _DECLARATIONS = """
@@ -32,11 +48,9 @@ WHERE datname = {database} AND pid <> ALL({own_pids}) AND backend_type = 'client
     AND NOT (wait_event IS NOT DISTINCT FROM 'advisory' AND pg_blocking_pids(pid) && {own_pids})
     AND NOT (wait_event IS NOT DISTINCT FROM 'advisory' AND backend_xid IS NULL AND {may_end})
 """
-_PREPARED_TRANSACTIONS_QUERY = """
-SELECT format('prepared transaction %L is unresolved', gid) FROM pg_prepared_xacts
-WHERE database = {database} AND prepared < {started_before}
-"""
-_TRANSACTIONS_QUERY = f"{_OPEN_TRANSACTIONS_QUERY} UNION ALL {_PREPARED_TRANSACTIONS_QUERY} LIMIT 1"
+_TRANSACTIONS_QUERY = f"{_OPEN_TRANSACTIONS_QUERY} UNION ALL {PREPARED_TRANSACTIONS_QUERY} LIMIT 1"
+_SLEEP = """PERFORM pg_sleep(
+    greatest(0.001, extract(epoch FROM clock_timestamp() - statement_timestamp()) / 200));"""
 # A backend that has passed the access check is in `pg_locks` before `pg_stat_activity`. A signalled
 # backend can still commit, so this waits until each has exited.
 _TERMINATE_SESSIONS = f"""
@@ -62,12 +76,14 @@ WHILE NOT EXISTS (
     SELECT FROM pg_locks WHERE locktype = 'advisory' AND granted AND pid = ANY(own_pids))
 LOOP
     IF clock_timestamp() > statement_timestamp() + make_interval(secs => {{grace_seconds}}) THEN
-        RAISE SQLSTATE '{BLOCKED_SQLSTATE}'
+        EXIT WHEN {{ends_sessions}};
+        RAISE SQLSTATE '{_TENANT_BLOCKS_SQLSTATE}'
         USING MESSAGE = coalesce(({{transactions_query}}), 'the cutover got no advisory lock');
     END IF;
-    PERFORM pg_sleep(0.001);
+    {_SLEEP}
 END LOOP;
 """
+# No session is terminated while a prepared transaction would make that pointless.
 _BLOCK_WRITES = f"""
 IF NOT (SELECT datallowconn FROM pg_database WHERE datname = target) AND NOT EXISTS (
     SELECT FROM tenantshift.databases WHERE name = target AND is_frozen)
@@ -78,37 +94,49 @@ COMMIT;
 blocked_at := clock_timestamp();
 LOOP
     PERFORM pg_stat_clear_snapshot();
-    blocker := ({{transactions_query}});
+    blocker := coalesce(
+        ({{prepared_query}} LIMIT 1), ({{open_query}} LIMIT 1), ({{holder_query}}));
     EXIT WHEN blocker IS NULL;
     IF clock_timestamp() - blocked_at > make_interval(secs => {{grace_seconds}}) THEN
-        RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = blocker;
+        EXIT WHEN {{ends_sessions}} AND NOT EXISTS ({{prepared_query}});
+        RAISE SQLSTATE '{_TENANT_BLOCKS_SQLSTATE}' USING MESSAGE = blocker;
     END IF;
-    PERFORM pg_sleep(0.001);
+    {_SLEEP}
 END LOOP;
 IF (SELECT datallowconn FROM pg_database WHERE datname = target) THEN
     RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = 'the database was opened again';
 END IF;
-blocker := ({{holder_query}});
-IF blocker IS NOT NULL THEN RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = blocker; END IF;
 deadline := clock_timestamp() + make_interval(secs => 2 * {{grace_seconds}});
 {_TERMINATE_SESSIONS}
 blocker := ({{prepared_query}} LIMIT 1);
-IF blocker IS NOT NULL THEN RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = blocker; END IF;
+IF blocker IS NOT NULL THEN
+    RAISE SQLSTATE '{_TENANT_BLOCKS_SQLSTATE}' USING MESSAGE = blocker;
+END IF;
 """
-_PREPARED_REMEDY = (
-    "; a cutover also holds COMMIT PREPARED in a gateway, so suspend two-phase commits for the move"
-)
 _FROZEN_QUERY = "SELECT FROM tenantshift.databases WHERE name = %s AND is_frozen"
 
 
+def compute_grace_seconds(move: MoveParameters) -> float:
+    """Return how long a cutover waits for open transactions and advisory locks."""
+    seconds = move.max_write_pause_ms / 1000 * GRACE_FRACTION
+    return min(seconds, MAX_ENDING_GRACE_SECONDS) if move.ends_blocking_sessions else seconds
+
+
 class Fence:
-    def __init__(self, server: PostgresServer, database: str, own_pids: Sequence[int] = ()) -> None:
+    def __init__(
+        self,
+        server: PostgresServer,
+        database: str,
+        own_pids: Sequence[int] = (),
+        ends_sessions: bool = False,
+    ) -> None:
+        """With `ends_sessions`, only a prepared transaction can prevent a freeze."""
+        self._ends_sessions = ends_sessions
         self._server = server
         self._database = database
         self._literals = {
-            "database": quote_literal(database),
+            **build_lock_literals(database, ends_sessions),
             "own_pids": f"ARRAY{list(own_pids)}::int[]",
-            "may_end": MAY_END_HOLDERS.format(database=quote_literal(database)),
         }
 
     def _build_block(self, statements: str) -> str:
@@ -121,30 +149,33 @@ class Fence:
     async def block_writes(self, grace_seconds: float, awaits_lock: bool = False) -> None:
         """Return once nothing can write. Call `unblock_writes` after an error too.
 
-        Transactions that are already open get `grace_seconds` to end, and are never terminated.
-        A session that then holds an advisory lock causes `UnavailableError`.
-        Sessions then get twice as long to exit.
+        Open and prepared transactions and advisory locks get `grace_seconds` to end, or cause
+        `CutoverBlockedError`. Sessions then get twice as long to exit.
         With `awaits_lock`, an own session must first acquire an advisory lock in `grace_seconds`.
         """
         statements = _BLOCK_WRITES.format(
             access_statements=self._build_access_statements(is_allowed=False),
-            transactions_query=self._format_query(_TRANSACTIONS_QUERY, "blocked_at"),
-            prepared_query=self._format_query(_PREPARED_TRANSACTIONS_QUERY, "'infinity'"),
+            open_query=self._format_query(_OPEN_TRANSACTIONS_QUERY, "blocked_at"),
+            ends_sessions=self._ends_sessions,
+            prepared_query=self._format_query(PREPARED_TRANSACTIONS_QUERY, "'infinity'"),
             holder_query=HOLDER_DESCRIPTION_QUERY.format(**self._literals),
             grace_seconds=grace_seconds,
         )
         if awaits_lock:
             query = self._format_query(_TRANSACTIONS_QUERY, "statement_timestamp()")
             wait = _AWAIT_ADVISORY_LOCK.format(
-                grace_seconds=grace_seconds, transactions_query=query
+                grace_seconds=grace_seconds,
+                transactions_query=query,
+                ends_sessions=self._ends_sessions,
             )
             statements = wait + statements
         try:
             await self._server.execute(self._build_block(statements))
         except SqlBusyError as error:
-            remedy = _PREPARED_REMEDY if str(error).startswith("prepared transaction") else ""
-            raise UnavailableError(f"{error}{remedy}") from None
+            raise UnavailableError(str(error)) from None
         except SqlError as error:
+            if error.sqlstate == _TENANT_BLOCKS_SQLSTATE:
+                raise CutoverBlockedError(str(error)) from None
             if error.sqlstate == _CLOSED_SQLSTATE:
                 raise self._build_closed_error() from None
             raise
@@ -215,5 +246,6 @@ class Fence:
     async def find_long_transaction(self, min_age_seconds: float) -> str | None:
         """Describe a transaction that would probably make `block_writes` fail."""
         started_before = f"now() - make_interval(secs => {min_age_seconds})"
-        query = self._format_query(_TRANSACTIONS_QUERY, started_before)
-        return next(iter(await self._server.fetch_column(query)), None)
+        query = PREPARED_TRANSACTIONS_QUERY if self._ends_sessions else _TRANSACTIONS_QUERY
+        blockers = await self._server.fetch_column(self._format_query(query, started_before))
+        return next(iter(blockers), None)

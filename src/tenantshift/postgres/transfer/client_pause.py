@@ -9,7 +9,7 @@ import asyncio
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.fencing.advisory_locks import AdvisoryLocks, describe_holder
 from tenantshift.postgres.state.gateway_client import GatewayClient
-from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.errors import CutoverBlockedError
 from tenantshift.protocol.gateways import PauseSessions
 from tenantshift.protocol.types import CopyId
 
@@ -21,7 +21,7 @@ SAMPLE_INTERVAL_SECONDS = 0.002
 
 
 async def check_locks_are_brief(locks: AdvisoryLocks, grace_seconds: float) -> None:
-    """Raise `UnavailableError` if a session keeps an advisory lock for `grace_seconds`.
+    """Raise `CutoverBlockedError` if a session keeps an advisory lock for `grace_seconds`.
 
     A pause would then stop the tenant's other clients in vain.
     """
@@ -29,7 +29,7 @@ async def check_locks_are_brief(locks: AdvisoryLocks, grace_seconds: float) -> N
     deadline, holders = get_time() + grace_seconds, await locks.list_holders()
     while holders:
         if get_time() > deadline:
-            raise UnavailableError(f"the cutover waits, because {describe_holder(min(holders))}")
+            raise CutoverBlockedError(f"the cutover waits, because {describe_holder(min(holders))}")
         await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
         holders &= await locks.list_holders()
 
@@ -54,8 +54,10 @@ async def pause_clients(
         holders = await locks.list_holders()
         if not (holders or admitted_pids or False in replies):
             return
+        if get_time() > deadline and locks.ends_sessions:
+            return
         if get_time() > deadline:
-            raise UnavailableError(
+            raise CutoverBlockedError(
                 describe_holder(min(holders))
                 if holders
                 else f"a transaction through a gateway stayed open for over {grace_seconds:g} s"

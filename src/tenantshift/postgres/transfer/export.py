@@ -11,7 +11,7 @@ import structlog
 from tenantshift.concurrency.tasks import gather_all, gather_pair
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.postgres.fencing.advisory_locks import AdvisoryLocks
-from tenantshift.postgres.fencing.write_fence import Fence
+from tenantshift.postgres.fencing.write_fence import Fence, compute_grace_seconds
 from tenantshift.postgres.lifecycle.usage import MIN_TENANT_RATE
 from tenantshift.postgres.schema.analysis import SchemaCache
 from tenantshift.postgres.schema.properties import read_properties
@@ -37,20 +37,18 @@ from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.postgres.transfer.work_gate import WorkGate
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import (
+    CutoverBlockedError,
     MoveWaitingError,
     NotPrimaryError,
     RefusedError,
     TenantshiftError,
     TransferInterruptedError,
-    UnavailableError,
 )
 from tenantshift.protocol.failpoints import reach_task_failpoint
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY
 from tenantshift.protocol.types import Footprint, MoveParameters, Strategy
 
-GRACE_FRACTION = 0.25
-"""The part of `max_write_pause` that a freeze waits for open transactions."""
 WATCHDOG_INTERVAL_SECONDS = 0.5
 MAX_SLOT_WAIT_SECONDS = 8.0
 SLOT_WAIT_BYTES_PER_SECOND = 100 << 20
@@ -109,8 +107,8 @@ class Export:
         self._server = context.server
         self._move = move
         self._database = database
-        self._locks = AdvisoryLocks(context.server, database)
-        self._grace_seconds = move.max_write_pause_ms / 1000 * GRACE_FRACTION
+        self._locks = AdvisoryLocks(context.server, database, move.ends_blocking_sessions)
+        self._grace_seconds = compute_grace_seconds(move)
         self._report_progress: ProgressCallback = lambda byte_count: None
         self._sender = StepSender(
             context.network, move, transfer_id, lambda count: self._report_progress(count)
@@ -139,7 +137,7 @@ class Export:
         self._report_progress = report_progress
         await self._wait_for_copy()
         if blocker := await self._fence.find_long_transaction(self._grace_seconds):
-            raise UnavailableError(f"the cutover waits, because {blocker}")
+            raise CutoverBlockedError(f"the cutover waits, because {blocker}")
         await check_locks_are_brief(self._locks, self._grace_seconds)
         self._copying = self._start_task(self._prepare_cutover(suspends_work))
         await self._wait_for_task(self._copying)
@@ -273,7 +271,8 @@ class Export:
         encoding = self._properties.client_encoding
         session = await self._server.open_session(self._database, encoding, **parameters)
         self._sessions.append(session)
-        self._fence = Fence(self._server, self._database, [own.pid for own in self._sessions])
+        own_pids, ends_sessions = [s.pid for s in self._sessions], self._move.ends_blocking_sessions
+        self._fence = Fence(self._server, self._database, own_pids, ends_sessions)
         await session.execute("SET lock_timeout = 0")  # The move's own timeouts apply.
         return session
 
