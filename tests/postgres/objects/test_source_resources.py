@@ -196,8 +196,9 @@ def test_read_views_of_a_crashed_agent_are_dropped(servers, failpoint_name):
     agent.start()
     with resumption.keep_suspended():  # The new transfer has not touched the views yet.
         servers.cluster.run_json("cancel", operation_id)
-        servers.cluster.wait_for_operation(operation_id)
-    assert pair.finish_move(operation_id)["phase"] == "rolled_back"
+        wait_until(
+            lambda: pair.finish_move(operation_id)["phase"] == "rolled_back", "the move rolls back"
+        )
     with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as connection:
         wait_until(lambda: not fetch_value(connection, VIEW_COUNT_QUERY), "the views are dropped")
 
