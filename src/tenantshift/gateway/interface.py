@@ -2,14 +2,14 @@
 
 import ssl
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Annotated, Protocol
 
 from msgspec import Meta, Struct
 
-from tenantshift.protocol.gateways import PoolMode
+from tenantshift.protocol.gateways import BackendUsage, PoolMode
 from tenantshift.protocol.postgres import DatabaseLocation
 
 get_boot_time = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
@@ -56,6 +56,33 @@ class LeaseState(Protocol):
     async def wait_until_valid(self) -> None: ...
 
 
+class QuotaUser(Protocol):
+    """The data plane's pools on one primary."""
+
+    def measure_usage(self) -> BackendUsage: ...
+
+    def list_pids(self) -> list[int]: ...
+
+    def serve_waiters(self) -> None:
+        """Apply a changed quota."""
+
+
+@dataclass(eq=False)
+class ConnectionQuota:
+    """This process's part of the connection budget of one run of a primary."""
+
+    count: int = 0
+    reserved_count: int = 0
+    expiry: float = 0.0
+    """After this time of `get_boot_time`, backends may stay, but open only within the reserve."""
+    request_renewal: Callable[[], None] = lambda: None
+    user: QuotaUser | None = None
+    is_closed: bool = False
+
+    def get_limit(self) -> int:
+        return self.count if get_boot_time() < self.expiry else self.reserved_count
+
+
 @dataclass(frozen=True)
 class TenantTarget:
     """The active copy of a tenant."""
@@ -65,8 +92,7 @@ class TenantTarget:
     location: DatabaseLocation
     pool_mode: PoolMode
     lease: LeaseState
-    max_backend_count: int | None = None
-    """This gateway's share of the server's connections, if below `max_server_connections`."""
+    quota: ConnectionQuota
 
 
 @dataclass(frozen=True)
@@ -129,6 +155,10 @@ class Statistics:
     waiting_client_count: int = 0
     backend_counts: dict[str, int] = field(default_factory=dict)  # by server
     idle_backend_counts: dict[str, int] = field(default_factory=dict)  # by server
+    backend_limits: dict[str, int] = field(default_factory=dict)  # by server
+    queued_client_counts: dict[str, int] = field(default_factory=dict)  # by server
+    queue_wait_count: int = 0
+    queue_wait_seconds: float = 0.0
     login_count: int = 0
     failed_login_count: int = 0
     opened_backend_count: int = 0

@@ -28,6 +28,8 @@ class GatewayMetrics(Collector):
             (counter, "logins", "Admitted logins", counts.login_count),
             (counter, "failed_logins", "Logins that failed", counts.failed_login_count),
             (counter, "opened_backends", "Logins to servers", counts.opened_backend_count),
+            (counter, "queue_waits", "Waits for a backend", counts.queue_wait_count),
+            (counter, "queue_wait_seconds", "Time of those waits", counts.queue_wait_seconds),
             (counter, "resets", "Resets of a backend for another client", counts.reset_count),
             (counter, "cancel_requests", "Cancel requests", counts.cancel_request_count),
             (counter, "ended_sessions", "Sessions ended by an error", counts.ended_session_count),
@@ -36,6 +38,8 @@ class GatewayMetrics(Collector):
         for name, description, by_server in (
             ("backends", "Connections to a server", counts.backend_counts),
             ("idle_backends", "Connections that no client uses", counts.idle_backend_counts),
+            ("backend_limit", "The gateway's part of a server's budget", counts.backend_limits),
+            ("queued_clients", "Clients that wait for a backend", counts.queued_client_counts),
         ):
             metric = gauge(_PREFIX + name, description, labels=["server"])
             for server, count in by_server.items():

@@ -127,6 +127,7 @@ class Agent:
             usage=self._service.build_report(),
             problem=self._problem,
             resources=self._get_resources(),
+            connections=self._primary.connections.get_usage() if self._primary else None,
             problems=self._service.list_problems(),
             can_stream=self._primary is None or self._primary.driver.can_stream,
         )

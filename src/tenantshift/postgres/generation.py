@@ -36,6 +36,7 @@ from tenantshift.postgres.moves.retired_sessions import RetiredSessions
 from tenantshift.postgres.moves.server_sync import ServerSync
 from tenantshift.postgres.moves.start_check import StartCheck
 from tenantshift.postgres.routing.cancellation import CancellationConfirmer
+from tenantshift.postgres.routing.connection_budget import ConnectionBudget
 from tenantshift.postgres.routing.directory import Directory
 from tenantshift.postgres.routing.gateway_requests import GatewayRequests
 from tenantshift.postgres.schema.analysis import SchemaCache
@@ -110,6 +111,9 @@ class AgentPrimary:
         self._pool_modes = PoolModes(driver.server, context.settings.default_pool_mode)
         self.directory = Directory(driver, service, self._pool_modes)
         self.gateway_requests = GatewayRequests(driver, self.directory, self._pool_modes)
+        self.connections = ConnectionBudget(
+            context.settings.server, driver.server, context.gateways, service.problems
+        )
         self.cancellations = CancellationConfirmer(driver.server)
         self.preflight = Preflight(driver, self._pool_modes)
         self.roles = RoleCommands(driver.server, driver.ledger, driver.names)
@@ -209,6 +213,7 @@ class AgentPrimary:
                 runs_at_start=True,
             ),
             PeriodicTask("reading pg_hba.conf", 1, self.gateway_requests.rules.refresh_rules),
+            PeriodicTask("reclaiming gateways' quotas", 0.5, self.connections.reclaim_quotas),
             PeriodicTask("measuring databases", 1, driver.refresh_usage),
             PeriodicTask("maintaining roles", 1, driver.lifecycle.roles.run_maintenance),
             PeriodicTask("installing plpgsql", 1, partial(install_plpgsql, server)),
@@ -281,6 +286,7 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     gateways.GetLeaseDatabase: lambda primary: primary.directory.get_lease_database,
     gateways.LocateTenant: lambda primary: primary.gateway_requests.locate_tenant,
     gateways.WatchCopies: lambda primary: primary.gateway_requests.watch_copies,
+    gateways.RenewQuota: lambda primary: primary.connections.renew_quota,
     gateways.FindActiveEpoch: lambda primary: primary.gateway_requests.find_active_epoch,
     gateways.GetLoginFacts: lambda primary: primary.gateway_requests.get_login_facts,
     gateways.SetPoolMode: lambda primary: primary.directory.set_pool_mode,

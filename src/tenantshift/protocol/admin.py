@@ -22,6 +22,8 @@ from tenantshift.protocol.types import (
     Strategy,
     SyncState,
 )
+from tenantshift.protocol.resources import ConnectionUsage
+from tenantshift.protocol.types import DriverName, Durability, MovePhase, ServerState, Strategy
 from tenantshift.protocol.windows import check_windows
 
 ACTOR_HEADER = "Tenantshift-Actor"
@@ -516,6 +518,7 @@ class RegionView(View, frozen=True, kw_only=True):
     windows: tuple[str, ...] = ()
     write_pause: WritePauseView | None = None
     app_servers: list[AppServerView] = []
+    connections: dict[str, ConnectionUsage] = {}  # by server, if a gateway uses it
     recent_moves: list[MoveView] = []
     problems: list[Problem] = []
 

@@ -89,7 +89,6 @@ class PrimaryIdentity(Struct, frozen=True):
 class WatchReply(Struct, frozen=True):
     primary: PrimaryIdentity
     inactive_tenants: list[str]  # whose copy in the request is not active
-    max_backend_count: int  # the gateway's share of the server's connections
 
 
 class WatchCopies(ServerRequest[WatchReply], frozen=True):
@@ -99,10 +98,44 @@ class WatchCopies(ServerRequest[WatchReply], frozen=True):
     epochs: dict[str, int]  # by tenant
 
 
+class BackendUsage(Struct, frozen=True, array_like=True):
+    """The backends and queues of one gateway process on one primary."""
+
+    backend_count: int = 0
+    idle_count: int = 0  # that no client holds
+    demand: int = 0  # the recently used backends, and those that queued clients need
+    waiting_count: int = 0
+    longest_wait_seconds: float = 0.0
+
+
+class QuotaGrant(Struct, frozen=True):
+    count: int
+    reserved_count: int  # the limit after `duration_seconds`, counted from the request
+    duration_seconds: float
+
+
+class RenewQuota(ServerRequest[QuotaGrant], frozen=True):
+    """Asks for a part of the connection budget. The sender ignores replies to earlier requests."""
+
+    gateway: GatewayAddress
+    process_id: int
+    sequence: int
+    start_time: int  # of the primary
+    held_count: int  # the backends that the process has, or may open without a reply
+    reserved_count: int  # of its current grant
+    usage: BackendUsage
+    pids: list[int]  # of its backends
+
+
+class ListQuotaHolders(Request[list[int]], frozen=True):
+    """Agent to gateway: the IDs of the processes at this address that follow `server`."""
+
+    server: str
+
+
 class TenantLocation(Struct, frozen=True, tag=True):
     location: DatabaseLocation
     pool_mode: PoolMode
-    max_backend_count: int | None = None  # as in `WatchReply`
 
 
 class LocateTenant(ServerRequest[TenantLocation | Redirect], frozen=True):

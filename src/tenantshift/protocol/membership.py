@@ -5,7 +5,7 @@ from msgspec import Struct, field
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.network import Request
 from tenantshift.protocol.problems import Problem
-from tenantshift.protocol.resources import ServerResources
+from tenantshift.protocol.resources import ConnectionUsage, ServerResources
 from tenantshift.protocol.types import (
     EMPTY_LOG_POSITION,
     CatalogVersion,
@@ -131,6 +131,7 @@ class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_damaged: bool = False  # `problem` is that committed data is unreadable, with no other copy
     can_stream: bool = True  # False on PostgreSQL without wal_level = logical
     resources: ServerResources = ServerResources()
+    connections: ConnectionUsage | None = None
     problems: tuple[Problem, ...] = ()  # shown by `status`; unlike `problem`, the member may serve
 
 

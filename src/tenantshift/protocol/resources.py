@@ -31,6 +31,18 @@ class ServerResources(Struct, frozen=True, kw_only=True, omit_defaults=True):
         )
 
 
+class ConnectionUsage(Struct, frozen=True, kw_only=True):
+    """The connections of all gateways to one server."""
+
+    budget: int
+    gateway_count: int
+    backend_count: int
+    idle_backend_count: int
+    withheld_count: int  # for gateways that do not answer, and may still use them
+    waiting_client_count: int
+    longest_wait_seconds: float
+
+
 def combine_resources(members: Iterable[ServerResources]) -> ServerResources:
     """Return the resources of a server, each of whose `members` stores every import."""
     members = list(members)

@@ -18,6 +18,7 @@ from tenantshift.gateway.data.messages import build_message, unpack_header
 from tenantshift.gateway.data.proxy import Proxy
 from tenantshift.gateway.interface import (
     Admission,
+    ConnectionQuota,
     DataPlaneSettings,
     TenantTarget,
     TlsContexts,
@@ -161,6 +162,7 @@ class RunningProxy:
         settings.setdefault("session_pool_size", settings.get("pool_size", 25))
         self.control = MockControlPlane(instance)
         self.lease = MockLease()
+        self.quota = ConnectionQuota(count=1000, expiry=math.inf)
         self.loop_errors = []
         self._loop = uvloop.new_event_loop()
         self._loop.set_exception_handler(lambda _, context: self.loop_errors.append(context))
@@ -216,7 +218,7 @@ class RunningProxy:
         self.execute_on_server(f"SET ROLE {name}", "CREATE TABLE note (id int)", database=name)
         location = DatabaseLocation("127.0.0.1", self.instance.port, name, epoch=1, generation=1)
         self.control.targets[name] = TenantTarget(
-            name, "db-0", location, PoolMode(pool_mode), self.lease
+            name, "db-0", location, PoolMode(pool_mode), self.lease, self.quota
         )
         return name
 
@@ -237,6 +239,13 @@ class RunningProxy:
         is_numeric = self.control.targets[tenant].location.host == "127.0.0.1"
         self.change_location(tenant, host="localhost" if is_numeric else "127.0.0.1")
         self.call("resume_tenant", tenant)
+
+    def change_quota(self, **changes):
+        def apply_changes():
+            vars(self.quota).update(changes)
+            self.quota.user.serve_waiters()
+
+        self._loop.call_soon_threadsafe(apply_changes)
 
     def connect(self, tenant, **parameters):
         defaults = {"user": tenant, "password": PASSWORD, "autocommit": True, "dbname": tenant}

@@ -12,9 +12,11 @@ from tenantshift.cli.session import CommandSession
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.resources import ConnectionUsage
 from tenantshift.runtime.admin_client import AdminClient, start_thread
 
 MAX_PRINTED_PROBLEMS = 20
+MAX_PRINTED_POOLS = 5
 
 
 class RegionStatus(msgspec.Struct, kw_only=True):
@@ -33,6 +35,7 @@ class RegionStatus(msgspec.Struct, kw_only=True):
     moves_paused_reason: str | None = None
     write_pause: admin.WritePauseView | None = None
     app_servers: list[admin.AppServerView] = []
+    connections: dict[str, ConnectionUsage] = {}
     open_operations: list[admin.OperationView] = []
 
 
@@ -90,6 +93,7 @@ def _read_region_status(client: AdminClient) -> RegionStatus:
         moves_paused_reason=region.moves_paused_reason,
         write_pause=region.write_pause,
         app_servers=region.app_servers,
+        connections=region.connections,
         open_operations=[operation for operation in operations if not operation.state.is_final],
     )
 
@@ -108,9 +112,27 @@ def _format_status(
     operations = [operation for region in regions for operation in region.open_operations]
     return formatting.join_sections(
         formatting.format_table((_build_row(r) for r in regions if r.available), ""),
+        _format_connections(regions),
         format_operations(session, operations),
         "\n  - ".join(["Problems:", *problems]) if problems else "No problems.",
     )
+
+
+def _format_connections(regions: list[RegionStatus]) -> str:
+    """Show the servers with the longest queues, and then those with the fullest budgets."""
+    usages = [item for region in regions for item in region.connections.items()]
+    usages.sort(key=lambda i: (-i[1].longest_wait_seconds, -i[1].backend_count / i[1].budget))
+    rows = (
+        {
+            "SERVER": server,
+            "GATEWAY CONNECTIONS": f"{usage.backend_count:,}/{usage.budget:,}",
+            "IDLE": usage.idle_backend_count,
+            "WAITING CLIENTS": usage.waiting_client_count,
+            "LONGEST WAIT": formatting.format_milliseconds(1000 * usage.longest_wait_seconds),
+        }
+        for server, usage in usages[:MAX_PRINTED_POOLS]
+    )
+    return formatting.format_table(rows, "")
 
 
 def _build_row(region: RegionStatus) -> dict[str, object]:

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from tenantshift.concurrency.tasks import get_first_result, map_concurrently
 from tenantshift.gateway.control.admissions import AdmissionClient
 from tenantshift.gateway.control.login_probe import probe_login
+from tenantshift.gateway.control.quotas import PROCESS_ID
 from tenantshift.gateway.control.reachability import is_socket_directory
 from tenantshift.gateway.control.server_watch import ServerWatch, WatchContext, WatchedPrimary
 from tenantshift.gateway.control.tenant_route import RouteContext, TenantRoute
@@ -60,6 +61,7 @@ class GatewayControl:
         dispatcher.register(gateways.PauseSessions, self._pause_sessions)
         dispatcher.register(gateways.RefreshTenant, self._refresh_tenant)
         dispatcher.register(gateways.CloseCopy, self._close_copy)
+        dispatcher.register(gateways.ListQuotaHolders, self._list_quota_holders)
         dispatcher.register(gateways.ProbeServer, self._probe_server)
         dispatcher.register(gateways.ProbeLogins, self._probe_logins)
 
@@ -157,6 +159,9 @@ class GatewayControl:
     async def _close_copy(self, request: gateways.CloseCopy) -> None:
         if route := self.routes.get(request.copy.tenant):
             await route.close_copy(request.copy)
+
+    async def _list_quota_holders(self, request: gateways.ListQuotaHolders) -> list[int]:
+        return [PROCESS_ID] if any(name == request.server for name, _ in self.watches) else []
 
     async def _connect_to_primary(self, server: ServerEndpoint) -> WatchedPrimary:
         """Also start to follow `server`, so that a cutover to it does not wait for a lease."""

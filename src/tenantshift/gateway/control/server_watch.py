@@ -10,6 +10,7 @@ from typing import Protocol
 from tenantshift.concurrency.periodic import PeriodicTask, run_periodic_tasks
 from tenantshift.concurrency.supervision import TaskSupervisor
 from tenantshift.gateway.control.leases import PrimaryLease
+from tenantshift.gateway.control.quotas import QuotaRenewer
 from tenantshift.gateway.control.reachability import RETRY_INTERVAL_SECONDS, ReachabilityProbe
 from tenantshift.gateway.control.server_directory import ServerDirectory
 from tenantshift.protocol.errors import (
@@ -54,7 +55,7 @@ class WatchedTenant(Protocol):
     def epoch(self) -> int: ...
 
     def apply_server_change(self) -> None:
-        """Use the watch's current primary and connection limit."""
+        """Use the watch's current primary."""
 
     def request_refresh(self) -> None:
         """Locate the tenant again."""
@@ -76,25 +77,22 @@ class WatchContext:
 class WatchedPrimary:
     """One run of a PostgreSQL primary, with its lease."""
 
-    def __init__(
-        self,
-        context: WatchContext,
-        get_endpoint: Callable[[], ServerEndpoint],
-        state: PrimaryIdentity,
-    ) -> None:
-        self.state = state
+    def __init__(self, context: WatchContext, watch: "ServerWatch", state: PrimaryIdentity) -> None:
+        self.state, get_endpoint = state, watch.get_endpoint
+        self.quotas = QuotaRenewer(context.gateway, state, get_endpoint, watch.call_agent)
         self.lease = PrimaryLease(
             context.network, get_endpoint, context.get_lease_parameters, state
         )
         self.probe = ReachabilityProbe(get_endpoint().name, state.host, state.port)
         name = f"probing {state.host}:{state.port}"
         probing = PeriodicTask(name, RETRY_INTERVAL_SECONDS, self.probe.probe_if_due)
-        tasks = [probing, *self.lease.list_tasks()]
+        tasks = [probing, self.quotas.build_task(), *self.lease.list_tasks()]
         self._task = asyncio.create_task(run_periodic_tasks(context.supervisor, tasks))
 
     def close(self) -> None:
         self._task.cancel()
         self.lease.close()
+        self.quotas.close()
 
     def is_described_by(self, new: PrimaryIdentity) -> bool:
         """Return whether `new` differs at most in its agent, or in having a standby."""
@@ -111,7 +109,6 @@ class ServerWatch:
         self.located_endpoint = endpoint
         self.tenants: dict[str, WatchedTenant] = {}
         self.primary: WatchedPrimary | None = None
-        self.max_backend_count: int | None = None
         self.latest_tenant = ""
         """The tenant that was last located here. Its route lookup returns the server's agents."""
         self.used_at = 0.0
@@ -150,9 +147,7 @@ class ServerWatch:
                 is_critical=True,
             )
 
-    def accept_primary(
-        self, state: PrimaryIdentity, max_backend_count: int | None = None
-    ) -> WatchedPrimary:
+    def accept_primary(self, state: PrimaryIdentity) -> WatchedPrimary:
         """Adopt an agent's report. Raises `UnavailableError` if its primary is superseded."""
         directory, endpoint, primary = self._context.directory, self.get_endpoint(), self.primary
         if primary and primary.is_described_by(state):
@@ -166,11 +161,10 @@ class ServerWatch:
         else:
             if primary:
                 primary.close()
-            self.primary = primary = WatchedPrimary(self._context, self.get_endpoint, state)
+            self.primary = primary = WatchedPrimary(self._context, self, state)
             is_changed = True
-        if is_changed or max_backend_count not in (None, self.max_backend_count):
+        if is_changed:
             directory.set_primary_order(endpoint, primary.state.order)
-            self.max_backend_count = max_backend_count or self.max_backend_count
             for tenant in list(self.tenants.values()):
                 tenant.apply_server_change()
         return primary
@@ -186,7 +180,7 @@ class ServerWatch:
 
     async def fetch_primary(self, timeout_seconds: float) -> WatchedPrimary:
         reply = await self.call_agent(self._build_request(), timeout_seconds)
-        return self.accept_primary(reply.primary, reply.max_backend_count)
+        return self.accept_primary(reply.primary)
 
     def _build_request(self) -> WatchCopies:
         endpoint = self.located_endpoint
@@ -225,7 +219,7 @@ class ServerWatch:
 
     def _apply_reply(self, request: WatchCopies, reply: WatchReply) -> _PollResult:
         try:
-            self.accept_primary(reply.primary, reply.max_backend_count)
+            self.accept_primary(reply.primary)
         except UnavailableError:
             return reply.primary
         previous_counts, self._inactive_counts = self._inactive_counts, {}

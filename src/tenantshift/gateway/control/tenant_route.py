@@ -144,9 +144,8 @@ class TenantRoute:
         assert watch.primary is not None
         location = replace(reply.location, **asdict(watch.primary.state))
         server, lease = watch.located_endpoint.name, watch.primary.lease
-        target = TenantTarget(
-            self._name, server, location, reply.pool_mode, lease, watch.max_backend_count
-        )
+        quota = watch.primary.quotas.quota
+        target = TenantTarget(self._name, server, location, reply.pool_mode, lease, quota)
         if target != self.target:
             self.detach_watch()
             self.target, self.watch, watch.tenants[self._name] = target, watch, self
@@ -220,7 +219,7 @@ class TenantRoute:
                 await self._remove_target()
             if request_count == self._request_count:
                 break
-        watch.accept_primary(PrimaryIdentity.from_location(reply.location), reply.max_backend_count)
+        watch.accept_primary(PrimaryIdentity.from_location(reply.location))
         if self.target and destination.epoch > self.epoch:
             reach_failpoint("gateway.before_resume")
         self._set_target(watch, reply)

@@ -16,8 +16,13 @@ CONNECT_TIMEOUT_SECONDS = 15.0
 SERVER_USER_TIMEOUT_SECONDS = 30
 """Keepalives do not cover unacknowledged data, which Linux would retransmit for 15 minutes."""
 
-_DEFAULT_PARAMETERS = {b"client_connection_check_interval": b"2s"}
-"""The server then ends the statements of a lost gateway, but no wait for the standbys."""
+_DEFAULT_PARAMETERS = {
+    b"client_connection_check_interval": b"2s",
+    b"tcp_keepalives_idle": b"10",
+    b"tcp_keepalives_interval": b"5",
+    b"tcp_keepalives_count": b"4",
+}
+"""The server then ends the backends of a lost gateway, but no wait for the standbys."""
 _TRUE_ROW = b"\0\1\0\0\0\1t"
 # This needs no privilege on pg_database.
 _DATABASE_OID = "(pg_get_object_address('database', ARRAY[current_database()], '{}')).objid"

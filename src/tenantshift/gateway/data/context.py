@@ -8,6 +8,7 @@ from typing import Any
 from tenantshift.concurrency.tasks import ResultT
 from tenantshift.gateway.data.pools import ServerBudget
 from tenantshift.gateway.interface import (
+    ConnectionQuota,
     ControlPlane,
     DataPlaneSettings,
     Statistics,
@@ -22,8 +23,8 @@ class Context:
     settings: DataPlaneSettings
     tls: TlsContexts
     totals: Statistics = field(default_factory=Statistics)
-    budgets: dict[tuple[str, int], ServerBudget] = field(default_factory=dict)
     tasks: set[asyncio.Task[Any]] = field(default_factory=set)
+    budgets: dict[ConnectionQuota, ServerBudget] = field(default_factory=dict)
 
     def start_task(self, coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
         task = asyncio.create_task(coroutine)
@@ -32,9 +33,12 @@ class Context:
         return task
 
     def get_budget(self, target: TenantTarget) -> ServerBudget:
-        """Return the budget of the primary of `target`, with the limit that `target` states."""
-        address = target.location.host, target.location.port
-        limit = self.settings.max_server_connections
-        budget = self.budgets.setdefault(address, ServerBudget(target.server, limit))
-        budget.max_backend_count = min(limit, target.max_backend_count or limit)
-        return budget
+        if (quota := target.quota) not in self.budgets:
+            limit = self.settings.max_server_connections
+            self.budgets[quota] = ServerBudget(target.server, limit, quota, self.totals)
+        return self.budgets[quota]
+
+    def remove_unused_budgets(self) -> None:
+        for quota, budget in list(self.budgets.items()):
+            if quota.is_closed and not (budget.backends or budget.waiting_pools):
+                del self.budgets[quota]

@@ -1,19 +1,25 @@
-"""Limits the backends of each role and each server, and queues the clients that need one."""
+"""Limits the backends of each role and each server, and queues the clients that need one.
+
+See journal/design/gateway-connection-budget.md.
+"""
 
 import asyncio
-from collections import deque
-from collections.abc import Hashable
+from collections import Counter, deque
+from collections.abc import Collection, Hashable
 from typing import NamedTuple
 
 from tenantshift.gateway.data.backend import Backend
-from tenantshift.gateway.interface import TenantTarget, get_boot_time
+from tenantshift.gateway.data.idle_sessions import IdleSessions
+from tenantshift.gateway.interface import ConnectionQuota, Statistics, TenantTarget, get_boot_time
+from tenantshift.protocol.gateways import BackendUsage
 
 MAX_BACKEND_AGE_SECONDS = 3600.0
-MAX_OVERTAKING_SECONDS = 0.1
-"""A released backend stays in its pool, unless another pool's client has waited this much longer.
+MIN_BACKEND_AGE_SECONDS = 0.1
+"""A backend serves its pool's queue for this long before another tenant's client may replace it.
 
 A replacement costs the server about 11 ms of CPU time, and a reset 0.1 ms.
 """
+RECLAIM_INTERVAL_SECONDS = 0.02
 
 
 class BackendGrant(NamedTuple):
@@ -30,24 +36,118 @@ class _BackendWaiter(NamedTuple):
 
 
 class ServerBudget:
-    """The backends of all pools on one primary."""
+    """The backends of all pools on one primary. It implements `interface.QuotaUser`."""
 
-    def __init__(self, server: str, max_backend_count: int) -> None:
+    def __init__(
+        self, server: str, max_backend_count: int, quota: ConnectionQuota, totals: Statistics
+    ) -> None:
         self.server = server
-        self.max_backend_count = max_backend_count
-        self.backend_count = 0
-        self.idle_backends: dict[Backend, Pool] = {}  # in the order of their release
-        self.waiting_pools: dict[Pool, None] = {}  # in the order in which they are served
+        self.quota = quota
+        self.backends: set[Backend] = set()
+        """One for each occupied connection. A replacement stands for the backend that it awaits."""
+        self.idle_backends: dict[Backend, None] = {}  # in the order of their release
+        self.waiting_pools: dict[Pool, None] = {}  # in the order of their turns
+        self.is_over_quota = False
+        self.totals = totals
+        self._max_backend_count = max_backend_count
+        self._tenant_counts = Counter[str]()  # of `backends`
+        self._idle_sessions = IdleSessions()
+        self._reclaim_timer: asyncio.TimerHandle | None = None
+        quota.user = self
+
+    def get_limit(self) -> int:
+        return min(self._max_backend_count, self.quota.get_limit())
+
+    def add_backend(self, backend: Backend) -> None:
+        self.backends.add(backend)
+        self._tenant_counts[backend.target.tenant] += 1
+
+    def discard_backend(self, backend: Backend) -> None:
+        if backend in self.backends:
+            self.backends.remove(backend)
+            tenant = backend.target.tenant
+            self._tenant_counts[tenant] -= 1
+            if not self._tenant_counts[tenant]:
+                del self._tenant_counts[tenant]
+
+    def measure_usage(self) -> BackendUsage:
+        pools, now = self.waiting_pools, get_boot_time()
+        busy_count = self._idle_sessions.count_busy_backends(self.backends)
+        demand = busy_count + sum(pool.count_missing_backends() for pool in pools)
+        return BackendUsage(
+            backend_count=len(self.backends),
+            idle_count=len(self.idle_backends),
+            demand=min(demand, self._max_backend_count),
+            waiting_count=sum(len(pool.waiters) for pool in pools),
+            longest_wait_seconds=max((now - p.waiters[0].created_at for p in pools), default=0.0),
+        )
+
+    def list_pids(self) -> list[int]:
+        return [backend.pid for backend in self.backends]
 
     def serve_waiters(self) -> None:
-        """Give the pools one backend each in turn, while any can be granted."""
-        has_granted = True
-        while has_granted:
-            has_granted = False
-            for pool in list(self.waiting_pools):
-                if not self.idle_backends and self.backend_count >= self.max_backend_count:
-                    return
-                has_granted |= pool.serve_first_waiter()
+        """Close the backends beyond the quota, and grant as many requests as the limits allow."""
+        was_over_quota = self.is_over_quota
+        self.is_over_quota = len(self.backends) > self.quota.count
+        if self.is_over_quota:
+            self.close_excess_backends(self.quota.count)
+        elif was_over_quota:  # Another gateway is waiting for these connections.
+            self.quota.request_renewal()
+        blocked_pools: set[Pool] = set()
+        while self.idle_backends or len(self.backends) < self.get_limit():
+            if (pool := self._choose_waiting_pool(blocked_pools)) is None:
+                break
+            if not pool.serve_first_waiter():
+                blocked_pools.add(pool)
+        if (self.waiting_pools or self.is_over_quota) and self._reclaim_timer is None:
+            self._reclaim_timer = asyncio.get_running_loop().call_later(
+                RECLAIM_INTERVAL_SECONDS, self._reclaim_backends
+            )
+
+    def close_excess_backends(self, limit: int) -> None:
+        for _ in range(min(self._count_open_backends() - limit, len(self.idle_backends))):
+            next(iter(self.idle_backends)).retire()
+
+    def _count_open_backends(self) -> int:
+        return sum(not backend.is_retired for backend in self.backends)
+
+    def _choose_waiting_pool(self, excluded: Collection["Pool"]) -> "Pool | None":
+        """Return the pool whose tenant has the fewest backends. Equal ones take turns."""
+        chosen, chosen_count = None, 0
+        for pool in self.waiting_pools:
+            if pool not in excluded:
+                if not (count := self._tenant_counts[pool.target.tenant]):
+                    return pool
+                if chosen is None or count < chosen_count:
+                    chosen, chosen_count = pool, count
+        return chosen
+
+    def has_deprived_tenant(self, tenant: str) -> bool:
+        """Return whether a backend of `tenant` should go to a waiting tenant that has fewer."""
+        own_count = self._tenant_counts[tenant]
+        for pool in self.waiting_pools:
+            count = self._tenant_counts[pool.target.tenant]
+            if (count == 0 or count + 1 < own_count) and pool.count_missing_backends():
+                return True
+        return False
+
+    def _reclaim_backends(self) -> None:
+        """Ask idle sessions for as many backends as the queues and the quota still need."""
+        self._reclaim_timer, now = None, get_boot_time()
+        missing_count, wait_seconds = 0, 0.0
+        for pool in self.waiting_pools:
+            pool_wait_seconds = now - pool.waiters[0].created_at
+            if count := pool.count_missing_backends():
+                missing_count += count
+                wait_seconds = max(wait_seconds, pool_wait_seconds)
+            else:
+                self._idle_sessions.reclaim(pool.backends, len(pool.waiters), pool_wait_seconds)
+        if missing_count:
+            self.quota.request_renewal()
+        limit = self.get_limit() if missing_count else self.quota.count
+        if (count := self._count_open_backends() + missing_count - limit) > 0:
+            self._idle_sessions.reclaim(self.backends, count, wait_seconds, self.is_over_quota)
+        self.serve_waiters()
 
 
 class Pool:
@@ -59,16 +159,23 @@ class Pool:
         self.max_backend_count = max_backend_count
         self.backends: set[Backend] = set()  # including those that connect or exit
         self.idle_backends: dict[Backend, None] = {}
-        self._waiters: deque[_BackendWaiter] = deque()
+        self.waiters: deque[_BackendWaiter] = deque()
 
     def is_unused(self) -> bool:
-        return not (self.backends or self._waiters)
+        return not (self.backends or self.waiters)
+
+    def count_missing_backends(self) -> int:
+        """Return how many waiters only the server's budget holds back."""
+        return max(min(len(self.waiters), self.max_backend_count - len(self.backends)), 0)
 
     async def request_backend(self, key: Hashable, may_reuse: bool) -> BackendGrant:
+        budget = self.budget
         waiter = _BackendWaiter(key, may_reuse, get_boot_time(), asyncio.Future())
-        self._waiters.append(waiter)
-        self.budget.waiting_pools.setdefault(self)
-        self.budget.serve_waiters()
+        self.waiters.append(waiter)
+        budget.waiting_pools.setdefault(self)
+        budget.serve_waiters()
+        if waiter.grant.done():
+            return waiter.grant.result()
         try:
             return await waiter.grant
         except asyncio.CancelledError:
@@ -78,11 +185,14 @@ class Pool:
                     backend.abort()
                 else:
                     self.release_backend(backend)
-            elif waiter in self._waiters:
-                self._waiters.remove(waiter)
-                if not self._waiters:
-                    self.budget.waiting_pools.pop(self, None)
+            elif waiter in self.waiters:
+                self.waiters.remove(waiter)
+                if not self.waiters:
+                    budget.waiting_pools.pop(self, None)
             raise
+        finally:
+            budget.totals.queue_wait_count += 1
+            budget.totals.queue_wait_seconds += get_boot_time() - waiter.created_at
 
     def take_backend(self, backend: Backend) -> None:
         backend.is_pooled = False
@@ -92,52 +202,61 @@ class Pool:
         if backend.is_retired:
             return
         backend.released_at = now = get_boot_time()
-        if now - backend.started_at > MAX_BACKEND_AGE_SECONDS:
+        age_seconds = now - backend.started_at
+        if age_seconds > MAX_BACKEND_AGE_SECONDS:
             backend.retire()
             return
         budget, backend.is_pooled = self.budget, True
-        self.idle_backends[backend], budget.idle_backends[backend] = None, self
-        if budget.waiting_pools:
-            if self._waiters and not self._has_starved_rival():
-                self.serve_first_waiter()
+        self.idle_backends[backend] = budget.idle_backends[backend] = None
+        if budget.is_over_quota:
             budget.serve_waiters()
-
-    def _has_starved_rival(self) -> bool:
-        threshold = self._waiters[0].created_at - MAX_OVERTAKING_SECONDS
-        for pool in self.budget.waiting_pools:
-            if pool is not self and len(pool.backends) < pool.max_backend_count:
-                return pool._waiters[0].created_at < threshold
-        return False
+        elif budget.waiting_pools:
+            if self.waiters and (
+                age_seconds < MIN_BACKEND_AGE_SECONDS
+                or len(budget.waiting_pools) == 1
+                or not budget.has_deprived_tenant(self.target.tenant)
+            ):
+                self.serve_first_waiter()
+            if backend.is_pooled:
+                budget.serve_waiters()
 
     def serve_first_waiter(self) -> bool:
         """Return whether the first waiter has left the queue."""
-        waiter = self._waiters[0]
+        waiter = self.waiters[0]
         if not waiter.grant.cancelled():
             if (grant := self._create_grant(waiter)) is None:
                 return False
             waiter.grant.set_result(grant)
-        self._waiters.popleft()
+        self.waiters.popleft()
         del self.budget.waiting_pools[self]
-        if self._waiters:
+        if self.waiters:
             self.budget.waiting_pools[self] = None
         return True
 
     def _create_grant(self, waiter: _BackendWaiter) -> BackendGrant | None:
-        budget, evicted = self.budget, None
         if waiter.may_reuse and (backend := self._choose_idle_backend(waiter.key)):
             self.take_backend(backend)
             return BackendGrant(backend, is_new=False, evicted=None)
+        budget, evicted, limit = self.budget, None, self.budget.get_limit()
         is_pool_full = len(self.backends) >= self.max_backend_count
-        if is_pool_full or budget.backend_count >= budget.max_backend_count:
+        if is_pool_full and not self.idle_backends:
+            return None
+        if len(budget.backends) > limit:
+            budget.close_excess_backends(limit)
+            return None
+        if is_pool_full or len(budget.backends) == limit:
+            if not is_pool_full:
+                budget.quota.request_renewal()
             evicted = next(iter(self.idle_backends if is_pool_full else budget.idle_backends), None)
             if evicted is None:
                 return None
             evicted.retire()
+            budget.discard_backend(evicted)
         backend = Backend(self.target, waiter.key)
         backend.on_retired = self._remove_idle_backend
         self.backends.add(backend)
-        budget.backend_count += 1
-        backend.exit.add_done_callback(lambda _: self._remove_backend(backend))
+        budget.add_backend(backend)
+        backend.exit.add_done_callback(lambda _: self._remove_backend(backend, evicted))
         return BackendGrant(backend, is_new=True, evicted=evicted)
 
     def _choose_idle_backend(self, key: Hashable) -> Backend | None:
@@ -150,7 +269,9 @@ class Pool:
         if backend.is_pooled:
             self.take_backend(backend)
 
-    def _remove_backend(self, backend: Backend) -> None:
+    def _remove_backend(self, backend: Backend, evicted: Backend | None) -> None:
         self.backends.remove(backend)
-        self.budget.backend_count -= 1
+        self.budget.discard_backend(backend)
+        if evicted and not evicted.exit.done():  # The replacement was abandoned.
+            self.budget.add_backend(evicted)
         self.budget.serve_waiters()

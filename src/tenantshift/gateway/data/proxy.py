@@ -94,8 +94,11 @@ class Proxy:
 
     def get_statistics(self) -> Statistics:
         backend_counts, idle_backend_counts = Counter[str](), Counter[str]()
+        backend_limits, queued_client_counts = Counter[str](), Counter[str]()
         for budget in self._context.budgets.values():
-            backend_counts[budget.server] += budget.backend_count
+            backend_limits[budget.server] += budget.get_limit()
+            queued_client_counts[budget.server] += sum(len(p.waiters) for p in budget.waiting_pools)
+            backend_counts[budget.server] += len(budget.backends)
             idle_backend_counts[budget.server] += len(budget.idle_backends)
         return dataclasses.replace(
             self._context.totals,
@@ -103,6 +106,8 @@ class Proxy:
             waiting_client_count=sum(item.held_since is not None for item in self._sessions),
             backend_counts=dict(backend_counts),
             idle_backend_counts=dict(idle_backend_counts),
+            backend_limits=dict(backend_limits),
+            queued_client_counts=dict(queued_client_counts),
         )
 
     async def pause_tenant(
@@ -212,6 +217,7 @@ class Proxy:
                 tenant.remove_unused_pools()
                 if not (tenant.is_paused or tenant.has_connections()):
                     del self._tenants[tenant.name]
+            self._context.remove_unused_budgets()
 
     def _close_expired_backends(self, tenant: Tenant, now: float) -> None:
         oldest_release = now - self._context.settings.idle_backend_timeout_s

@@ -15,6 +15,7 @@ from tenantshift.orchestrator.consistency.roster import forget_servers, publish_
 from tenantshift.orchestrator.consistency.witnesses import advance_witness_versions
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.windows import list_region_windows, write_region_windows
+from tenantshift.orchestrator.postgres.gateways import list_connection_usage
 from tenantshift.orchestrator.routing.service import RoutingService
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import RefusedError
@@ -42,6 +43,7 @@ class RegionAdmin:
             recovery_reason=self._describe_recovery(),
             write_pause=_summarize_write_pauses(moves),
             app_servers=await self._routing.list_app_servers(),
+            connections=list_connection_usage(self._core),
             recent_moves=list(map(self._moves.build_view, moves[:RECENT_MOVE_COUNT])),
         )
         problems = [*_iterate_region_problems(view), *await self._core.problems.list_problems()]

@@ -31,6 +31,7 @@ from tenantshift.protocol.gateways import (
 )
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.resources import ConnectionUsage
 from tenantshift.protocol.types import CopyId
 
 REPLY_TIMEOUT_SECONDS = 2.0
@@ -108,6 +109,15 @@ async def fetch_owners(
             copies[placement.server].append(CopyId(tenant, placement.epoch))
     replies = await gather_all(_fetch_details(core, *item) for item in copies.items())
     return {tenant: details.owner for reply in replies for tenant, details in reply.items()}
+
+
+def list_connection_usage(core: OrchestratorCore) -> dict[str, ConnectionUsage]:
+    return {
+        server.name: heartbeat.report.connections
+        for server in core.fleet.list_gateway_servers()
+        if (heartbeat := core.fleet.heartbeats.get_primary_heartbeat(server))
+        and heartbeat.report.connections
+    }
 
 
 async def list_gateway_problems(core: OrchestratorCore) -> list[Problem]:

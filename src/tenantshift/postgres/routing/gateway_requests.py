@@ -15,10 +15,7 @@ from tenantshift.protocol.types import CopyId, CopyRole, Redirect
 MAX_CONCURRENT_LOGINS = 2
 """Each takes one of the agent's connections."""
 MAX_VERIFIER_LENGTH = 2048
-GATEWAY_CONNECTION_FRACTION = 0.75
-"""The gateways' part of `max_connections`. The rest is for moves, app servers and operators."""
 
-_MAX_CONNECTIONS_QUERY = "SELECT current_setting('max_connections')::int"
 _LOGIN_QUERY = f"""
 SELECT r.oid, left(rolpassword, {MAX_VERIFIER_LENGTH}),
     rolcanlogin AND NOT rolsuper AND coalesce(rolvaliduntil >= now(), true),
@@ -47,7 +44,6 @@ class GatewayRequests:
         self._directory = directory
         self._server = driver.server
         self.rules = LoadedHbaRules(driver.server)
-        self._max_connections = 0
         self._login_slots = asyncio.Semaphore(MAX_CONCURRENT_LOGINS)
 
     async def locate_tenant(
@@ -59,11 +55,10 @@ class GatewayRequests:
         query = LocateDatabase(
             copy, request.token, server=request.server, incarnation=request.incarnation
         )
-        share = await self._get_share()
         reply, pool_mode = await self._directory.locate_with_pool_mode(query)
         if isinstance(reply, Redirect):
             return reply
-        return gateways.TenantLocation(reply.location, pool_mode, share)
+        return gateways.TenantLocation(reply.location, pool_mode)
 
     async def watch_copies(self, request: gateways.WatchCopies) -> gateways.WatchReply:
         self._driver.gateways.record_watch(request)
@@ -74,7 +69,7 @@ class GatewayRequests:
             for tenant, epoch in request.epochs.items()
             if get_role(CopyId(tenant, epoch)) is not CopyRole.ACTIVE
         ]
-        return gateways.WatchReply(self._get_primary(), inactive_tenants, await self._get_share())
+        return gateways.WatchReply(self._get_primary(), inactive_tenants)
 
     async def find_active_epoch(self, request: gateways.FindActiveEpoch) -> int | None:
         for copy, entry in self._driver.ledger.state.copies.items():
@@ -109,13 +104,6 @@ class GatewayRequests:
         is_doubtful = has_login_trigger or own_rule is None or own_rule.method == "reject"
         refusal = None if can_connect else LoginRefusal.CONNECT
         return LoginFacts(primary, pool_mode, refusal, oid, verifier, limit, digest, is_doubtful)
-
-    async def _get_share(self) -> int:
-        """Return how many backends each gateway that uses the server may open."""
-        if not self._max_connections:  # It changes only with a restart, which ends the generation.
-            (self._max_connections,) = await self._server.fetch_column(_MAX_CONNECTIONS_QUERY)
-        total_count = int(self._max_connections * GATEWAY_CONNECTION_FRACTION)
-        return max(1, total_count // self._driver.gateways.count_gateways())
 
     def _get_primary(self) -> PrimaryIdentity:
         server = self._server

@@ -20,6 +20,7 @@ from tenantshift.protocol.gateways import (
     CloseCopy,
     GatewayAddress,
     ListGateways,
+    ListQuotaHolders,
     LoginMethod,
     PauseSessions,
     ProbeLogins,
@@ -76,11 +77,6 @@ class GatewayClient:
         record = self._records.setdefault(gateway, _GatewayRecord())
         record.seen_at = self._get_time()
         return record
-
-    def count_gateways(self) -> int:
-        """Return the number of gateways that use this server, or 1 if none does."""
-        oldest_time = self._get_time() - SILENCE_SECONDS
-        return max(1, sum(record.seen_at > oldest_time for record in self._records.values()))
 
     def list_serving_gateways(self, copy: CopyId) -> list[GatewayAddress]:
         """Return the gateways that have recently said that they serve `copy`."""
@@ -155,6 +151,18 @@ class GatewayClient:
             )
             return bool(gateways)
         return False
+
+    async def list_quota_holders(
+        self, gateway: GatewayAddress, request: ListQuotaHolders
+    ) -> list[int] | None:
+        """Return None if `gateway` is silent, unless an operator has removed it from the fleet."""
+        with contextlib.suppress(TenantshiftError):
+            return await self._network.call(gateway.rpc, request, REQUEST_TIMEOUT_SECONDS)
+        with contextlib.suppress(TenantshiftError):
+            gateways = await self._orchestrators.call(ListGateways(None), REQUEST_TIMEOUT_SECONDS)
+            if gateways and gateway not in gateways:
+                return []
+        return None
 
     async def measure_round_trip(self) -> float:
         """Return the seconds to an orchestrator, whose hosts run gateways by default, or else 0."""
