@@ -14,6 +14,7 @@ from msgspec import Meta, Struct
 from tenantshift.protocol.errors import FailureCause
 from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.resources import ConnectionUsage
 from tenantshift.protocol.types import (
     DriverName,
     Durability,
@@ -22,8 +23,6 @@ from tenantshift.protocol.types import (
     Strategy,
     SyncState,
 )
-from tenantshift.protocol.resources import ConnectionUsage
-from tenantshift.protocol.types import DriverName, Durability, MovePhase, ServerState, Strategy
 from tenantshift.protocol.windows import check_windows
 
 ACTOR_HEADER = "Tenantshift-Actor"

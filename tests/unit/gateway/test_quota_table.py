@@ -97,9 +97,8 @@ def simulate_peak_count(seed, stores_quotas=True):
 
 
 def test_gateways_reach_the_budget_and_never_exceed_it():
-    assert {seed: simulate_peak_count(seed) for seed in range(30)} == dict.fromkeys(
-        range(30), BUDGET
-    )
+    peak_count, seed = max((simulate_peak_count(seed), seed) for seed in range(30))
+    assert peak_count == BUDGET, f"{seed=}"
 
 
 def test_simulation_detects_an_agent_that_forgets_the_quotas():

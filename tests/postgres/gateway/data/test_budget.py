@@ -68,6 +68,8 @@ def test_idle_sessions_give_up_their_backends(start_proxy, limit_name):
     clients = [proxy.connect(tenant) for _ in range(5)]
     for index, client in enumerate(clients):
         client.execute(f"SET work_mem = '{index + 1}MB'")
-    query = "SELECT current_setting('work_mem'), count(*) FROM pg_stat_activity WHERE usename = user"
+    query = (
+        "SELECT current_setting('work_mem'), count(*) FROM pg_stat_activity WHERE usename = user"
+    )
     rows = [client.execute(query).fetchone() for client in clients]
     assert rows == [(f"{index + 1}MB", 2) for index in range(5)]
