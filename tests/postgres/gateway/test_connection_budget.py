@@ -21,7 +21,7 @@ from tests.postgres.support.gateways import (
     wait_for_problem,
 )
 
-BUDGET = 30
+BUDGET = 48
 OTHER_GATEWAY = "gateway-default-1"
 COUNT_QUERY = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'tenant_owner'"
 
@@ -34,7 +34,7 @@ def cluster(create_shared_cluster):
         app_server_count=0,
         orchestrator_count=1,
         gateway={"count": 2, "pool_size": 100, "default_pool_mode": "transaction"},
-        postgres={"parameters": {"max_connections": "40"}},
+        postgres={"parameters": {"max_connections": "64"}},
     )
 
 
@@ -90,10 +90,10 @@ def count_started(futures):
 def test_second_gateway_gets_only_what_the_first_has_released(cluster, transactions):
     first = [item.result() for item in transactions.start_transactions(GATEWAY, BUDGET)]
     second = transactions.start_transactions(OTHER_GATEWAY, 5)
-    assert "30 of 30 connections" in wait_for_problem(cluster, "clients_queued")["message"]
+    assert "48 of 48 connections" in wait_for_problem(cluster, "clients_queued")["message"]
     usage = cluster.run_json("status")["regions"][0]["connections"]["db-0"]
     assert (usage["backend_count"], usage["waiting_client_count"]) == (BUDGET, 5)
-    assert "30/30" in cluster.run_command("status").stdout
+    assert "48/48" in cluster.run_command("status").stdout
     assert read_gateway_metric(cluster, "backend_limit") == BUDGET - 5
     assert count_started(second) == 0
 
@@ -104,14 +104,14 @@ def test_second_gateway_gets_only_what_the_first_has_released(cluster, transacti
 
 
 def test_new_agent_withholds_a_silent_gateways_connections(cluster, transactions):
-    for item in transactions.start_transactions(GATEWAY, 20):
+    for item in transactions.start_transactions(GATEWAY, 38):
         item.result()
     silent, agent = cluster.get_process(GATEWAY), cluster.get_primary("db-0")
     with pause_processes([silent.find_process()]):
         agent.kill()
         second = transactions.start_transactions(OTHER_GATEWAY, BUDGET)
         transactions.wait_within_budget(
-            lambda: get_usage(cluster).get("withheld_count") == 20 and count_started(second) == 10,
+            lambda: get_usage(cluster).get("withheld_count") == 38 and count_started(second) == 10,
             "the other gateway has the rest of the budget",
         )
         silent.kill()
