@@ -9,7 +9,7 @@ from typing import Annotated, Protocol
 
 from msgspec import Meta, Struct
 
-from tenantshift.protocol.gateways import BackendUsage, PoolMode
+from tenantshift.protocol.gateways import BackendUsage, PoolMode, ThrottleWrites
 from tenantshift.protocol.postgres import DatabaseLocation
 
 get_boot_time = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
@@ -157,6 +157,9 @@ class Statistics:
     idle_backend_counts: dict[str, int] = field(default_factory=dict)  # by server
     backend_limits: dict[str, int] = field(default_factory=dict)  # by server
     queued_client_counts: dict[str, int] = field(default_factory=dict)  # by server
+    write_slowdowns: dict[str, float] = field(default_factory=dict)  # by throttled tenant
+    throttled_transaction_count: int = 0
+    throttle_delay_seconds: float = 0.0
     queue_wait_count: int = 0
     queue_wait_seconds: float = 0.0
     login_count: int = 0
@@ -192,6 +195,8 @@ class DataPlane(Protocol):
         """
 
     def resume_tenant(self, tenant: str) -> None: ...
+
+    def throttle_writes(self, request: ThrottleWrites) -> None: ...
 
     def set_target(self, target: TenantTarget) -> None:
         """Apply a new pool mode, lease, primary or copy. A pause continues.

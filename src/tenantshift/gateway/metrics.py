@@ -30,6 +30,8 @@ class GatewayMetrics(Collector):
             (counter, "opened_backends", "Logins to servers", counts.opened_backend_count),
             (counter, "queue_waits", "Waits for a backend", counts.queue_wait_count),
             (counter, "queue_wait_seconds", "Time of those waits", counts.queue_wait_seconds),
+            (counter, "throttled_writes", "Delayed replies", counts.throttled_transaction_count),
+            (counter, "throttle_seconds", "Time of those delays", counts.throttle_delay_seconds),
             (counter, "resets", "Resets of a backend for another client", counts.reset_count),
             (counter, "cancel_requests", "Cancel requests", counts.cancel_request_count),
             (counter, "ended_sessions", "Sessions ended by an error", counts.ended_session_count),
@@ -45,3 +47,7 @@ class GatewayMetrics(Collector):
             for server, count in by_server.items():
                 metric.add_metric([server], count)
             yield metric
+        metric = gauge(_PREFIX + "write_slowdown", "Factor of a throttle", labels=["tenant"])
+        for tenant, slowdown in counts.write_slowdowns.items():
+            metric.add_metric([tenant], slowdown)
+        yield metric

@@ -2,8 +2,9 @@
 
 import hashlib
 from enum import StrEnum
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.network import Request
@@ -191,6 +192,19 @@ class PauseSessions(Request[bool], frozen=True):
     copy: CopyId
     timeout_seconds: float
     admitted_pids: list[int]  # These backends' sessions may each start one more transaction.
+
+
+class ThrottleWrites(Request[bool], frozen=True):
+    """Source to gateway: make each write transaction take `slowdown` times as long for its client.
+
+    The request replaces the previous one, and a `slowdown` of 1 ends the throttle. The reply is
+    whether the gateway serves `copy`.
+    """
+
+    copy: CopyId
+    slowdown: Annotated[float, Meta(ge=1)]
+    duration_seconds: Annotated[float, Meta(gt=0)]
+    includes_reads: bool = False  # for a tenant whose functions write during a SELECT
 
 
 class RefreshTenant(Request[None], frozen=True):

@@ -41,6 +41,7 @@ class ConnectionUsage(Struct, frozen=True, kw_only=True):
     withheld_count: int  # for gateways that do not answer, and may still use them
     waiting_client_count: int
     longest_wait_seconds: float
+    write_slowdowns: dict[str, float]  # by throttled tenant
 
 
 def combine_resources(members: Iterable[ServerResources]) -> ServerResources:

@@ -113,6 +113,7 @@ def _format_status(
     return formatting.join_sections(
         formatting.format_table((_build_row(r) for r in regions if r.available), ""),
         _format_connections(regions),
+        _format_throttles(regions),
         format_operations(session, operations),
         "\n  - ".join(["Problems:", *problems]) if problems else "No problems.",
     )
@@ -131,6 +132,16 @@ def _format_connections(regions: list[RegionStatus]) -> str:
             "LONGEST WAIT": formatting.format_milliseconds(1000 * usage.longest_wait_seconds),
         }
         for server, usage in usages[:MAX_PRINTED_POOLS]
+    )
+    return formatting.format_table(rows, "")
+
+
+def _format_throttles(regions: list[RegionStatus]) -> str:
+    rows = (
+        {"THROTTLED TENANT": tenant, "SERVER": server, "WRITES TAKE": f"{slowdown:g} times as long"}
+        for region in regions
+        for server, usage in region.connections.items()
+        for tenant, slowdown in usage.write_slowdowns.items()
     )
     return formatting.format_table(rows, "")
 

@@ -59,6 +59,7 @@ class GatewayControl:
 
     def register_handlers(self, dispatcher: Dispatcher) -> None:
         dispatcher.register(gateways.PauseSessions, self._pause_sessions)
+        dispatcher.register(gateways.ThrottleWrites, self._throttle_writes)
         dispatcher.register(gateways.RefreshTenant, self._refresh_tenant)
         dispatcher.register(gateways.CloseCopy, self._close_copy)
         dispatcher.register(gateways.ListQuotaHolders, self._list_quota_holders)
@@ -150,6 +151,12 @@ class GatewayControl:
         if is_idle := route is None or await route.pause_sessions(request):
             reach_failpoint("gateway.after_pause")
         return is_idle
+
+    async def _throttle_writes(self, request: gateways.ThrottleWrites) -> bool:
+        route = self.routes.get(request.copy.tenant)
+        if is_served := route is not None and route.epoch == request.copy.epoch:
+            self._route_context.data_plane.throttle_writes(request)
+        return is_served
 
     async def _refresh_tenant(self, request: gateways.RefreshTenant) -> None:
         if route := self.routes.get(request.tenant):

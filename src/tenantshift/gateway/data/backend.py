@@ -320,7 +320,7 @@ class Backend(Connection):
 
     def _relay_replies(self, session: "Session", data: bytes) -> None:
         size, start, offset = len(data), 0, self.unreceived_bytes
-        last_header_offset = size - HEADER_BYTES
+        last_header_offset, throttle = size - HEADER_BYTES, session.tenant.throttle
         parts: list[bytes] = []
         try:
             while offset <= last_header_offset:
@@ -334,6 +334,8 @@ class Backend(Connection):
                     if length > MAX_INSPECTED_MESSAGE_BYTES:
                         raise ProtocolError(f"the server sent a message of {kind=} and {length=}")
                     self.required_bytes = length + 1
+                    break
+                if throttle and throttle.should_hold_reply(self, kind, data, offset):
                     break
                 if kind == COMMAND_COMPLETE:
                     if length > 4 and data[offset + HEADER_BYTES] in _INSPECTED_TAG_INITIALS:

@@ -27,6 +27,7 @@ from tenantshift.gateway.interface import (
     get_boot_time,
 )
 from tenantshift.protocol.errors import TenantNotFoundError
+from tenantshift.protocol.gateways import ThrottleWrites
 from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 
@@ -106,6 +107,11 @@ class Proxy:
             waiting_client_count=sum(item.held_since is not None for item in self._sessions),
             backend_counts=dict(backend_counts),
             idle_backend_counts=dict(idle_backend_counts),
+            write_slowdowns={
+                name: tenant.throttle.request.slowdown
+                for name, tenant in self._tenants.items()
+                if tenant.throttle
+            },
             backend_limits=dict(backend_limits),
             queued_client_counts=dict(queued_client_counts),
         )
@@ -118,6 +124,9 @@ class Proxy:
     def resume_tenant(self, tenant: str) -> None:
         if state := self._tenants.get(tenant):
             state.resume()
+
+    def throttle_writes(self, request: ThrottleWrites) -> None:
+        self._get_tenant(request.copy.tenant).set_throttle(request)
 
     def set_target(self, target: TenantTarget) -> None:
         if state := self._tenants.get(target.tenant):
@@ -153,6 +162,8 @@ class Proxy:
         self._sessions_by_key.pop(session.cancel_key, None)
         if hasattr(session, "tenant"):
             session.tenant.sessions.remove(session)
+            if session.tenant.throttle:
+                session.tenant.throttle.forget_session(session)
 
     def _register_cancel_key(self, session: Session, backend_pid: int | None) -> bytes:
         """Return a new key. A client without a backend of its own gets a random process ID."""
@@ -215,7 +226,9 @@ class Proxy:
             for tenant in list(self._tenants.values()):
                 self._close_expired_backends(tenant, now)
                 tenant.remove_unused_pools()
-                if not (tenant.is_paused or tenant.has_connections()):
+                if tenant.throttle and tenant.throttle.expiry < now:
+                    tenant.set_throttle(None)
+                if not (tenant.is_paused or tenant.throttle or tenant.has_connections()):
                     del self._tenants[tenant.name]
             self._context.remove_unused_budgets()
 

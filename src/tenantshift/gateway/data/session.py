@@ -88,6 +88,7 @@ class Session(Connection):
         """The state that kept the session on its backend at the latest probe."""
         self._probed_at = (-1, False)  # its `sent_batch_count`, and whether it was for a move
         self.prepared_at = 0.0  # of a `PREPARE TRANSACTION` that no statement has followed
+        self.transaction_started_at = 0.0
         self.is_admitted = False  # to one transaction during a pause
         self.held_since: float | None = None
         """When the login or the next transaction began to wait."""
@@ -458,7 +459,8 @@ class Session(Connection):
             backend = self.last_backend
             if self.task or not (backend and backend.is_pooled and backend.owner is self):
                 backend = None
-        if backend is None or backend.target.lease.expiry < get_boot_time():
+        self.transaction_started_at = now = get_boot_time()
+        if backend is None or backend.target.lease.expiry < now:
             self._hold_transaction(is_waiting=True)
             return False
         if backend.is_pooled:

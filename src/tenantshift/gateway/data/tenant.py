@@ -12,8 +12,9 @@ from tenantshift.gateway.data.errors import FatalError, SqlState
 from tenantshift.gateway.data.hidden_state import find_sequence_read
 from tenantshift.gateway.data.login import Login
 from tenantshift.gateway.data.pools import Pool
+from tenantshift.gateway.data.throttle import WriteThrottle
 from tenantshift.gateway.interface import Admission, TenantTarget, get_boot_time
-from tenantshift.protocol.gateways import PoolMode
+from tenantshift.protocol.gateways import PoolMode, ThrottleWrites
 from tenantshift.protocol.postgres import DatabaseLocation
 
 if TYPE_CHECKING:
@@ -42,6 +43,7 @@ class Tenant:
         self.pools: dict[str, Pool] = {}  # by role
         self.code = DatabaseCode()
         self.cancellation_count = 0  # of those in progress
+        self.throttle: WriteThrottle | None = None
         self.is_paused = False
         self.is_draining = False
         """Whether `pause` is waiting. Only then can a transaction start during a pause."""
@@ -116,12 +118,22 @@ class Tenant:
         for backend in self.list_backends():
             backend.retire()
 
+    def set_throttle(self, request: ThrottleWrites | None) -> None:
+        if request and request.slowdown > 1:
+            self.throttle = self.throttle or WriteThrottle(request, self._context.totals)
+            self.throttle.renew(request)
+        elif throttle := self.throttle:
+            self.throttle = None
+            throttle.release_replies()
+
     async def pause(self, timeout_seconds: float, admitted_pids: Collection[int]) -> bool:
         """Implement `DataPlane.pause_tenant`."""
         deadline = get_boot_time() + timeout_seconds
         if not self.is_paused:
             self.is_paused, self._admitted_at = True, get_boot_time()
         self.is_draining = True
+        if self.throttle:
+            self.throttle.release_replies()
         try:
             for session in list(self.sessions):
                 if session.last_backend and session.last_backend.pid in admitted_pids:

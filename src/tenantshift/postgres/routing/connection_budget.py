@@ -135,6 +135,7 @@ class ConnectionBudget:
             withheld_count=sum(record.charge for record in records if record.is_expired(now)),
             waiting_client_count=sum(usage.waiting_count for usage in usages),
             longest_wait_seconds=round(max((u.longest_wait_seconds for u in usages), default=0), 3),
+            write_slowdowns=self._gateways.list_write_slowdowns(),
         )
 
     def _list_problems(self, table: QuotaTable) -> Iterator[Problem]:

@@ -26,6 +26,7 @@ from tenantshift.protocol.gateways import (
     ProbeLogins,
     ProbeServer,
     RefreshTenant,
+    ThrottleWrites,
     WatchCopies,
 )
 from tenantshift.protocol.network import Network, ReplyT, Request
@@ -63,6 +64,7 @@ class GatewayClient:
         self._get_time = asyncio.get_running_loop().time
         self._records: dict[GatewayAddress, _GatewayRecord] = {}
         self._waiting_since: dict[CopyId, float] = {}  # by the target's copy
+        self._throttles: dict[str, tuple[float, float]] = {}  # by tenant: slowdown and expiry
 
     def record_watch(self, request: WatchCopies) -> None:
         record = self._update_record(request.gateway)
@@ -132,6 +134,27 @@ class GatewayClient:
             timeout_seconds = request.timeout_seconds + PAUSE_REPLY_SECONDS
             return await self._network.call(gateway.rpc, request, timeout_seconds)
         return None
+
+    async def throttle_writes(
+        self, copy: CopyId, slowdown: float, duration_seconds: float, includes_reads: bool = False
+    ) -> int:
+        """Send `ThrottleWrites`, and return the number of gateways that have applied it."""
+        request = ThrottleWrites(copy, slowdown, duration_seconds, includes_reads)
+
+        async def send_request(gateway: GatewayAddress) -> bool:
+            with contextlib.suppress(TenantshiftError):
+                return await self._network.call(gateway.rpc, request, REQUEST_TIMEOUT_SECONDS)
+            return False
+
+        gateway_count = sum(await gather_all(map(send_request, self.list_serving_gateways(copy))))
+        expiry = self._get_time() + duration_seconds if gateway_count and slowdown > 1 else 0.0
+        self._throttles[copy.tenant] = slowdown, expiry
+        return gateway_count
+
+    def list_write_slowdowns(self) -> dict[str, float]:
+        now = self._get_time()
+        self._throttles = {name: item for name, item in self._throttles.items() if item[1] > now}
+        return {name: round(slowdown, 2) for name, (slowdown, _) in self._throttles.items()}
 
     async def refresh_tenant(self, copy: CopyId) -> None:
         """Make the gateways read the pool mode again. A silent one does at its next login."""
