@@ -21,7 +21,7 @@ from tests.postgres.support.cutover_steps import (
     MAX_CUTOVER_SECONDS,
     MAX_PROCESS_FAILURE_SECONDS,
     SERVERS,
-    assert_move_ends,
+    assert_move_succeeds,
     assert_write_gap,
     list_cases,
     pause_move_at,
@@ -103,7 +103,7 @@ def test_fault_during_cutover(request, cluster, tenant, step, fault_target, acti
                 time.sleep(FAULT_SECONDS)
             if fault_target in (*REDUNDANT_FAULT_TARGETS, "orchestrators"):
                 writers.wait_for_pooled_write()
-        assert_move_ends(cluster, tenant, operation)
+        assert_move_succeeds(cluster, tenant, operation)
 
     # The default suite runs on an overloaded machine, which the shorter bound excludes.
     is_timed = fault_target in REDUNDANT_FAULT_TARGETS and request.node.get_closest_marker(
@@ -122,7 +122,7 @@ def test_standby_promotion_during_cutover(cluster, tenant, step, side):
             old_primary.kill()
             promote_standby(cluster, old_primary)
             old_primary.start()  # It becomes the synchronous standby that commits wait for.
-        assert_move_ends(cluster, tenant, operation)
+        assert_move_succeeds(cluster, tenant, operation)
 
     assert get_primary_instance(cluster, SERVERS[side]) != old_primary
 

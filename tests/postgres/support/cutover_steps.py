@@ -44,6 +44,13 @@ def assert_move_ends(cluster, tenant, operation):
     assert cluster.get_tenants()[tenant]["server"] == {"succeeded": "db-1", "failed": "db-0"}[state]
 
 
+def assert_move_succeeds(cluster, tenant, operation):
+    """No restart or failover costs the move its import."""
+    assert_move_ends(cluster, tenant, operation)
+    outcomes = [(move["phase"], move["error"]) for move in cluster.list_moves(tenant=tenant)]
+    assert outcomes == [("succeeded", None)]
+
+
 def assert_write_gap(writers, max_seconds, case):
     gap_seconds = writers.get_longest_gap_seconds()
     print(f"longest write gap: {gap_seconds:.2f} s {case}")

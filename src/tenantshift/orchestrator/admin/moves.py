@@ -20,10 +20,12 @@ class MoveAdmin:
         """Return moves newest first. The cursor is the ID of the last move that was examined."""
         after_name = get_history_name(query.after) if query.after else ""
         await self._core.catalog.synchronize_mirror()
-        # Open moves are taken first, so one that finishes meanwhile is not missed.
-        moves = {get_history_name(move.id): move for move in self._core.fleet.open_moves.values()}
         is_filtered = query.tenant or query.server or query.operation_id
         scan_size = max(query.limit, FILTERED_SCAN_SIZE) if is_filtered else query.limit
+        # Open moves are taken first, so one that finishes meanwhile is not missed.
+        open_moves = self._core.fleet.open_moves
+        move_ids = [i for i in open_moves if not query.after or i < query.after]
+        moves = {get_history_name(i): open_moves[i] for i in sorted(move_ids)[-scan_size:]}
         if query.include_finished:
             moves |= await self._core.catalog.read_page(
                 FINISHED_MOVES, after_name=after_name, limit=scan_size
