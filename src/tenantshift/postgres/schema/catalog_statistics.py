@@ -2,14 +2,15 @@
 
 from tenantshift.postgres.sql.session import SqlSession
 
-MIN_ANALYZED_PAGE_COUNT = 16
+MIN_ANALYZED_PAGE_COUNT = 4
 
 # Not the names or bodies: another tenant can get a patched copy of this database, and read them.
+# A copy also gets other owners.
 _STATEMENTS_QUERY = f"""
 SELECT format('ANALYZE %s (%s)', c.oid::regclass, string_agg(quote_ident(attname), ', '))
 FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attnum > 0
 WHERE c.oid < 12000 AND relkind = 'r' AND NOT relisshared AND relname <> 'pg_statistic'
-    AND atttypid = ANY(ARRAY['oid', 'int2', 'bool', '"char"']::regtype[])
+    AND atttypid = ANY(ARRAY['oid', 'int2', 'bool', '"char"']::regtype[]) AND attname !~ 'owner$'
     AND pg_relation_size(c.oid) / current_setting('block_size')::int
         > greatest(2 * relpages, {MIN_ANALYZED_PAGE_COUNT})
 GROUP BY c.oid

@@ -35,7 +35,7 @@ TYPE_PARTS = """parts(whole, part) AS MATERIALIZED (
     UNION ALL SELECT reltype, atttypid FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
     WHERE c.oid >= 16384 AND reltype <> 0 AND attnum > 0)"""
 _TYPES = """
-SELECT t.oid, typarray, typrelid, typinput, typoutput FROM pg_type t
+SELECT t.oid, typname, typnamespace, typarray, typrelid, typinput, typoutput FROM pg_type t
 WHERE t.oid >= 16384 AND typarray <> 0
     AND typnamespace NOT IN (SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp_'))
 """
@@ -68,8 +68,9 @@ SELECT EXISTS (TABLE changing) OR EXISTS (TABLE regtype_uses)
 """
 _OIDS_QUERY = f"""
 SELECT json_agg(json_build_object(
-    'type', oid::regtype, 'own_oid', oid, 'array_oid', typarray))::text
-FROM ({_TYPES}) types
+    'type', format('%I.%I', nspname, typname), 'own_oid', types.oid, 'array_oid', typarray)
+    ORDER BY types.oid)::text
+FROM ({_TYPES}) types JOIN pg_namespace n ON n.oid = typnamespace
 """
 # The result is a permutation: a temporary table's type that has a required OID gets a vacated one.
 # Sorting completes the deletion before the first insertion.

@@ -21,6 +21,7 @@ from tenantshift.postgres.transfer.parallel_steps import ParallelSteps
 from tenantshift.postgres.transfer.row_comparison import RowComparer
 from tenantshift.postgres.transfer.sender import check_result
 from tenantshift.postgres.transfer.step_pipeline import StepPipeline
+from tenantshift.postgres.transfer.visibility_maps import vacuum_tables
 from tenantshift.postgres.upgrades.comparison import refuse_differences
 from tenantshift.postgres.upgrades.text_samples import find_text_differences
 from tenantshift.protocol.commands import FreezePoint
@@ -86,6 +87,7 @@ class Import:
         self._partial_data = b""
         self._early_steps: list[messages.Step] | None = []  # None once the schema is confirmed
         self._has_early_error = False
+        self._unvacuumed_names: list[str] = []
         self._partial_imports = PartialImports(context.server)
         self._may_be_prepared = is_prepared
         self._is_partial = self._has_finished_round = False
@@ -223,6 +225,8 @@ class Import:
                         await database.writer.load_statistics(step)
                 case messages.AnalyzeTables():
                     database.writer.unanalyzed_names.update(step.table_names)
+                case messages.VacuumTables():
+                    self._unvacuumed_names += step.table_names
                 case messages.Execute():
                     await (session or database.sessions[0]).execute(step.statement)
                 case messages.FinishRound():
@@ -270,6 +274,8 @@ class Import:
     async def _finish_round(self) -> None:
         database = self._database
         await database.writer.finish_round(database.sessions[1:])
+        names, self._unvacuumed_names = self._unvacuumed_names, []
+        await vacuum_tables(database.sessions[1:], names, self._context.pacer)
         if not self._has_finished_round:
             self._has_finished_round = True
             await database.finish_first_round()

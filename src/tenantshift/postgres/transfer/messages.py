@@ -140,6 +140,12 @@ class AnalyzeTables(BaseStep, frozen=True):
     table_names: list[str]
 
 
+class VacuumTables(BaseStep, frozen=True):
+    """Takes effect at the end of the round."""
+
+    table_names: list[str]
+
+
 class Execute(BaseStep, frozen=True):
     """Runs as a superuser, so `statement` must not refer to a tenant's table."""
 
@@ -203,6 +209,7 @@ Step = (
     | CompareRows
     | LoadStatistics
     | AnalyzeTables
+    | VacuumTables
     | Execute
     | Evaluate
     | FinishRound

@@ -1,13 +1,19 @@
 """Copies the planner's statistics. The target analyzes only tables whose statistics are missing."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from tenantshift.postgres.schema.tables import BASE_TYPES, SqlTable
 from tenantshift.postgres.sql.binary_copy import format_copy_out, read_chunks
 from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.session import SqlError, SqlSession, embed_bytes
-from tenantshift.postgres.transfer.messages import AnalyzeTables, Execute, LoadStatistics
+from tenantshift.postgres.transfer.messages import (
+    AnalyzeTables,
+    Execute,
+    LoadStatistics,
+    VacuumTables,
+)
 from tenantshift.postgres.transfer.sender import StepSender
+from tenantshift.postgres.transfer.visibility_maps import find_visible_tables
 
 MIN_ANALYZED_BYTES = 1 << 20
 """A smaller table is cheap to scan under any plan, so it can wait for autovacuum."""
@@ -40,19 +46,30 @@ _VALUE_TYPE = """CASE stakind#
     WHEN 4 THEN coalesce(nullif(base.typelem, 0), 'text'::regtype) WHEN 6 THEN 'float8'::regtype
     WHEN 7 THEN coalesce((SELECT rngtypid FROM pg_range WHERE rngmultitypid = base.oid), base.oid)
     ELSE atttypid END"""
-_RELATIONS = "c.oid >= 16384 AND relpersistence <> 't'"
+# A cast to regclass would print the newest name, which the target may not have yet.
+_RELATIONS = """
+WITH copied AS (
+    SELECT id FROM unnest('{{{}}}'::oid[]) own,
+        LATERAL (SELECT own UNION SELECT pg_partition_ancestors(own)) tree(id)
+    UNION SELECT oid FROM pg_class WHERE relkind = 'f'),
+relations AS (
+    SELECT c.*, coalesce(indrelid, c.oid) AS table_oid, format('%I.%I', nspname, relname) AS name
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    LEFT JOIN pg_index ON indexrelid = c.oid
+    WHERE c.oid >= 16384 AND coalesce(indrelid, c.oid) IN (TABLE copied))
+"""
 
 _COLUMNS_QUERY = f"""
-SELECT coalesce(indrelid, c.oid)::regclass::text, json_build_object(
-    'relation', c.oid::regclass, 'name', CASE WHEN indrelid IS NULL THEN attname END,
+SELECT t.name, json_build_object(
+    'relation', c.name, 'name', CASE WHEN c.oid = t.oid THEN attname END,
     'number', staattnum, 'stainherit', stainherit, 'stanullfrac', stanullfrac,
     'stawidth', stawidth, 'stadistinct', stadistinct,
     {_join_slots("'stakind#', stakind#, 'staop#', staop#::regoperator")},
     {_join_slots("'stacoll#', stacoll#::regcollation, 'stanumbers#', stanumbers#::text")},
     {_join_slots("'stavalues#', stavalues#::text")})::text
-FROM pg_statistic JOIN pg_class c ON c.oid = starelid LEFT JOIN pg_index ON indexrelid = c.oid
+FROM pg_statistic JOIN relations c ON c.oid = starelid JOIN relations t ON t.oid = c.table_oid
 JOIN pg_attribute ON (attrelid, attnum) = (starelid, staattnum)
-WHERE starelid >= 16384 AND {_RELATIONS} AND {_IS_COPYABLE}
+WHERE {_IS_COPYABLE}
 """
 _LOAD_STATEMENT = f"""
 WITH RECURSIVE {BASE_TYPES},
@@ -75,11 +92,11 @@ WHERE (SELECT count(*) FROM deleted) >= 0
 """
 
 # The planner multiplies reltuples / relpages by the current size, which differs on the target.
-_ROW_ESTIMATES_QUERY = f"""
-SELECT json_object_agg(c.oid::regclass, CASE WHEN relpages > 0 THEN reltuples / relpages
+_ROW_ESTIMATES_QUERY = """
+SELECT json_object_agg(name, CASE WHEN relpages > 0 THEN reltuples / relpages
     * coalesce(pg_relation_size(c.oid), 0) / current_setting('block_size')::int
     ELSE reltuples END)::text
-FROM pg_class c WHERE {_RELATIONS} AND relkind IN ('r', 'm', 'p', 'f') AND reltuples >= 0
+FROM relations c WHERE relkind IN ('r', 'm', 'p', 'f') AND reltuples >= 0
     AND (relpages <> 0 OR pg_relation_size(c.oid) = 0)
 """
 _SET_ROW_ESTIMATES = """
@@ -90,36 +107,45 @@ FROM json_each_text({document}) WHERE c.oid = key::regclass
 
 # The types of extended statistics have no input functions.
 _ANALYZED_TABLES_QUERY = f"""
-SELECT DISTINCT c.oid::regclass::text FROM pg_class c JOIN (
+SELECT DISTINCT name FROM relations c JOIN (
     SELECT stxrelid FROM pg_statistic_ext e JOIN pg_statistic_ext_data ON stxoid = e.oid
-    UNION SELECT coalesce(indrelid, starelid)
-        FROM pg_statistic LEFT JOIN pg_index ON indexrelid = starelid
-        WHERE starelid >= 16384 AND NOT ({_IS_COPYABLE})
-    UNION SELECT id FROM unnest(%s::regclass[]) large,
+    UNION SELECT table_oid FROM pg_statistic JOIN relations r ON r.oid = starelid
+        WHERE NOT ({_IS_COPYABLE})
+    UNION SELECT id FROM unnest('$large'::oid[]) large,
         LATERAL (SELECT large UNION SELECT pg_partition_ancestors(large)) tree(id)
         WHERE NOT EXISTS (SELECT FROM pg_statistic WHERE starelid = id)
-    UNION SELECT unnest(%s::regclass[])
-) selected(id) ON c.oid = id WHERE {_RELATIONS} AND relkind <> 'f' AND relispopulated
+) selected(id) ON c.oid = id WHERE relkind <> 'f' AND relispopulated
 """
 
 
 async def send_statistics(
     session: SqlSession, sender: StepSender, tables: Sequence[SqlTable]
 ) -> None:
-    """Run on the source, after the rows of `tables` were sent."""
-    subject = "the statistics"
-    async for chunk in read_chunks(session, format_copy_out(_COLUMNS_QUERY)):
+    """Run on the source, after the rows of `tables` were sent. This covers their parents too."""
+    if not tables:
+        return
+    subject, relations = "the statistics", _RELATIONS.format(_join_oids(tables))
+    async for chunk in read_chunks(session, format_copy_out(relations + _COLUMNS_QUERY)):
         names, documents = zip(*chunk.parse_rows(), strict=True)
         table_names = sorted({name.decode(session.info.encoding) for name in names})
         step = LoadStatistics(subject, table_names, b"[%s]" % b",".join(documents))
         await sender.add_step(step, len(step.document))
-    if estimates := await session.fetch_value(_ROW_ESTIMATES_QUERY):
+    if estimates := await session.fetch_value(relations + _ROW_ESTIMATES_QUERY):
         statement = _SET_ROW_ESTIMATES.format(document=quote_literal(estimates))
         await sender.add_step(Execute(subject, statement))
-    large_names = [table.name for table in tables if table.size.size_bytes >= MIN_ANALYZED_BYTES]
-    routed_names = [table.routing_parent for table in tables if table.routing_parent]
-    if rows := await session.fetch_rows(_ANALYZED_TABLES_QUERY, large_names, routed_names):
-        await sender.add_step(AnalyzeTables(subject, [name for (name,) in rows]))
+    large_oids = _join_oids(t for t in tables if t.size.size_bytes >= MIN_ANALYZED_BYTES)
+    query = relations + _ANALYZED_TABLES_QUERY.replace("$large", f"{{{large_oids}}}")
+    analyzed_names = {name for (name,) in await session.fetch_rows(query)}
+    analyzed_names.update(table.routing_parent for table in tables if table.routing_parent)
+    if analyzed_names:
+        await sender.add_step(AnalyzeTables(subject, sorted(analyzed_names)))
+    if oids := await find_visible_tables(session, [table.oid for table in tables]):
+        visible = sorted((t for t in tables if t.oid in oids), key=lambda t: -t.size.page_count)
+        await sender.add_step(VacuumTables(subject, [table.name for table in visible]))
+
+
+def _join_oids(tables: Iterable[SqlTable]) -> str:
+    return ",".join(str(table.oid) for table in tables)
 
 
 async def load_statistics(session: SqlSession, step: LoadStatistics) -> bool:

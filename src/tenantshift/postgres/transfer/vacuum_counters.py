@@ -9,13 +9,13 @@ from collections.abc import Sequence
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.sql.session import SqlSession
 
-# A larger table still needs its visibility map, and one without statistics needs those.
+# A large table that was not vacuumed needs its visibility map, and any table needs statistics.
 _RESET_STATEMENT = """
 SELECT count(pg_stat_reset_single_table_counters(oid)) FROM pg_class
 WHERE relkind IN ('r', 'm', 't') AND NOT relisshared AND relpersistence <> 't'
     AND CASE WHEN oid < 16384 THEN relname !~ '^pg_largeobject'
-        ELSE pg_stat_get_ins_since_vacuum(oid)
-                BETWEEN 1 AND current_setting('autovacuum_vacuum_insert_threshold')::int
+        ELSE pg_stat_get_mod_since_analyze(oid) > 0 AND pg_stat_get_ins_since_vacuum(oid)
+                <= current_setting('autovacuum_vacuum_insert_threshold')::int
             AND EXISTS (SELECT FROM pg_statistic WHERE starelid = oid) END
 """
 
