@@ -76,6 +76,7 @@ class ServerRecord(Record, frozen=True, kw_only=True):
     backup_incarnation: int = 0  # in the last backup that was restored
     accepted_order: tuple[int, int] = (0, 0)  # incarnation and generation of the last accepted loss
     was_uncordoned: bool = False  # since the last recovery, so a backup's cordon is obsolete
+    is_spare: bool = False  # while it is empty, balancing leaves it so
     cordon_operation_id: str | None = None  # this rebuild leaves the server cordoned
     confirmed_boot_id: str | None = None
     """The boot of the store in which the server confirmed its records. None until it first runs."""

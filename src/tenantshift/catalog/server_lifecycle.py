@@ -129,6 +129,10 @@ def update_server(transaction: RecordTransaction, name: str, update: ServerUpdat
     update = omit_applied_edits(update, server.declared)
     labels = merge_labels(server, update.set_labels, update.remove_labels)
     updated = replace(server, labels=labels, declared=update.declared or server.declared)
+    if update.is_spare and not capacity.is_empty:
+        raise RefusedError(f"server {name} is not empty, so it cannot be a spare; drain it first")
+    if update.is_spare is not None:
+        updated = replace(updated, is_spare=update.is_spare)
     requested_limits = server.pending_limits or server.limits
     if (limits := override_limits(requested_limits, update)) != requested_limits:
         _check_limits_cover_usage(server, capacity, limits)

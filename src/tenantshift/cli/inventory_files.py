@@ -16,8 +16,9 @@ from tenantshift.cli.formatting import format_labels
 from tenantshift.cli.parameters import parse_labels
 from tenantshift.planner.fleet import RESOURCE_COUNT, Constraints, Server, TenantInventory
 from tenantshift.protocol import admin
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import InvalidRequestError
-from tenantshift.protocol.types import ServerLimits
+from tenantshift.protocol.types import DriverName, ServerLimits
 
 _DEFAULT_LIMITS = ServerLimits()
 
@@ -26,6 +27,7 @@ class ServerRow(msgspec.Struct, frozen=True, kw_only=True):
     name: admin.Name
     region: admin.Name = "default"
     labels: str = ""
+    driver: DriverName = DriverName.STANDIN
     file_budget: admin.PositiveCount
     byte_budget: admin.PositiveCount | None = None
     max_tenants: admin.PositiveCount = _DEFAULT_LIMITS.max_tenants
@@ -59,6 +61,7 @@ def read_regions(servers_path: Path, tenants_path: Path) -> dict[str, RegionInve
     for name, row in rows.items():
         fields = msgspec.structs.asdict(row)
         fields["labels"] = _parse_label_cell(servers_path, row.labels)
+        fields["can_stage"] = DRIVERS[fields.pop("driver")].can_stage
         region = regions.setdefault(fields.pop("region"), RegionInventory(constraints=constraints))
         region.servers.append(inventories[name].apply_totals(Server(**fields)))
         region.inventories[name] = inventories[name]

@@ -91,14 +91,19 @@ def _describe_activity(parts: Sequence[OperationView]) -> str:
         f"{server} {step}"
         for part in open_parts
         for server, step in part.server_steps.items()
-        if step not in _IDLE_STEPS
+        if step not in _IDLE_STEPS and server not in part.staging_phases
     ]
+    steps += [
+        f"{name} {phase}" for part in open_parts for name, phase in part.staging_phases.items()
+    ]
+    staged_count = sum(part.staged_move_count for part in open_parts)
     running_count = sum(part.running_move_count for part in open_parts)
     now = datetime.now(UTC)
     finish_time = max((part.estimated_finish_at or now for part in open_parts), default=now)
     details = [
         format_names(steps, max_count=3),
         f"{running_count} running" if running_count else "",
+        f"{staged_count:,} staged" if staged_count else "",
         f"{format_elapsed(now, finish_time)} left" if finish_time > now else "",
     ]
     return " | ".join(filter(None, details))

@@ -68,6 +68,15 @@ class MovesConfig(Section, frozen=True, kw_only=True):
         Annotated[int, Meta(ge=1, le=180_000)] | None,
         describe_key("The source unfreezes after this. Default: 1000, or 5000 on PostgreSQL."),
     ] = None
+    blocked_cutover_deadline_s: Annotated[
+        float,
+        Meta(gt=0, le=10**9),
+        describe_key("A cutover that sessions block for this long may pause for up to 2 minutes."),
+    ] = 120.0
+    max_concurrent_cutovers: Annotated[
+        Annotated[int, Meta(ge=1, le=1_000)],
+        describe_key("Staged moves that catch up and cut over on one server at once."),
+    ] = 2
     pacing: Annotated[
         bool, describe_key("Stand-in servers slow copies and deletions to protect live latency.")
     ] = True

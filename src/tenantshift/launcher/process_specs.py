@@ -57,6 +57,8 @@ def _build_orchestrator(layout: Layout, identity: ProcessIdentity) -> ProcessSpe
         or tuple(layout.get_address(member, port_name) for member in catalog_members),
         etcd_tls_directory=fleet.etcd.tls_directory if existing_addresses else own_tls_directory,
         max_write_pause_ms=fleet.moves.max_write_pause_ms,
+        blocked_cutover_deadline_seconds=fleet.moves.blocked_cutover_deadline_s,
+        max_concurrent_cutovers=fleet.moves.max_concurrent_cutovers,
         rebalancer_enabled=fleet.rebalancer.enabled,
         rebalancer_dead_band=fleet.rebalancer.dead_band,
         rebalancer_sustain_seconds=fleet.rebalancer.sustain_s,

@@ -103,6 +103,7 @@ def plan_balance(
     campaign: CampaignServers | None = None,
 ) -> Planning[Plan]:
     """Plan one round of moves between active servers, or only those that fill `filled`."""
+    fleet = fleet.copy_without_spares()
     members = fleet.is_active | fleet.build_mask(campaign.returning if campaign else ())
     trigger = Bands(fleet, members, policy.trigger)
     scope = fleet.is_active & _select_scope(fleet, trigger, campaign)
@@ -120,6 +121,7 @@ def plan_balance(
     is_triggered = _compute_penalties(fleet, trigger, fleet.usage) > 0
     sources = fleet.build_mask(inventories)
     targets = fleet.is_active & fleet.has_inbound_slots & ~fleet.is_avoided & is_selected
+    targets &= ~fleet.is_reserved
     cost_weights = _compute_cost_weights(fleet, policy)
     assignments = [Assignment(fleet, constraints, cost_weights, tenant_count) for _ in weights]
     for assignment, weight in zip(assignments, weights, strict=True):
@@ -171,7 +173,8 @@ def _is_gain_within_error(
 
 
 def is_balanced(fleet: FleetArrays) -> bool:
-    """Whether every active server is inside its bands."""
+    """Whether every active server, except the spares, is inside its bands."""
+    fleet = fleet.copy_without_spares()
     bands = Bands(fleet, fleet.is_active, BALANCED_TOLERANCE)
     is_outside = (fleet.usage > bands.upper) | (fleet.usage < bands.lower)
     return not is_outside[fleet.is_active].any()

@@ -7,7 +7,7 @@ again, so the next drain fills it. Only the servers converted last need moves of
 import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import StrEnum
 
 import numpy as np
@@ -31,6 +31,10 @@ from tenantshift.planner.spreading import compute_deficits
 
 EXTRA_DRAIN_COUNT = 2
 _RESERVED_SERVER_COUNT = 3
+SERVERS_PER_DEFAULT_DRAIN = 20
+"""At this ratio, the concurrent drains add about a tenth to the moves."""
+# A fleet above the soft limit keeps this part of its free files for growth.
+_GROWTH_SHARE = 0.25
 _MIN_UNCOVERED_DRAIN_COUNT = 1 + EXTRA_DRAIN_COUNT
 _SERVERS_PER_UNCOVERED_DRAIN = 6
 # A server with this many times the median bytes probably has a tenant whose move is long.
@@ -60,13 +64,16 @@ class DrainSelection:
 
     servers: list[str]
     blocked_reason: str | None = None
+    targets: Mapping[str, str] = field(default_factory=dict)  # by server, its chain's empty target
 
 
 def list_servers(stages: Stages, *selected: Stage) -> list[str]:
     return [name for name, stage in stages.items() if stage in selected]
 
 
-def choose_max_draining(max_unavailable: int, servers: Collection[Server]) -> int:
+def choose_max_draining(
+    max_unavailable: int, servers: Collection[Server], spare_count: int = 0
+) -> int:
     """Return how many of the active `servers` may be draining or converting by default.
 
     A draining server still serves. Each further drain fills one more server at a time, and costs
@@ -75,7 +82,9 @@ def choose_max_draining(max_unavailable: int, servers: Collection[Server]) -> in
     """
     server_count = count_independent_servers(servers)
     max_count = (server_count - _RESERVED_SERVER_COUNT) // 2  # A drain also occupies a target.
-    return max(max_unavailable, min(max_unavailable + EXTRA_DRAIN_COUNT, max_count))
+    extra_count = max(EXTRA_DRAIN_COUNT, server_count // SERVERS_PER_DEFAULT_DRAIN)
+    chain_count = min(spare_count, server_count // 2)
+    return max(max_unavailable, min(max_unavailable + extra_count, max_count), chain_count)
 
 
 def choose_max_uncovered(max_unavailable: int, server_count: int) -> int:
@@ -85,7 +94,8 @@ def choose_max_uncovered(max_unavailable: int, server_count: int) -> int:
     its end. This keeps those moves near a third of the fleet's tenants.
     """
     max_count = math.ceil(server_count / _SERVERS_PER_UNCOVERED_DRAIN)
-    return max(min(max_unavailable, max_count), _MIN_UNCOVERED_DRAIN_COUNT)
+    drain_count = max_unavailable + server_count // SERVERS_PER_DEFAULT_DRAIN
+    return max(min(drain_count, max_count), _MIN_UNCOVERED_DRAIN_COUNT)
 
 
 def count_withdrawn(stages: Stages) -> int:
@@ -179,6 +189,8 @@ def select_drains(
         max_uncovered_count = math.inf  # No tenant needs a pending server.
     elif not is_permanent.any() and withdrawn_count + max_count > 1:
         pending = _defer_large_servers(fleet, pending)
+    file_use = fleet.usage[:, FILES].sum() / max(fleet.capacity[:, FILES].sum(), 1)
+    growth_limit = max(SOFT_LIMIT_FRACTION, 1 - _GROWTH_SHARE * (1 - file_use))
     selected: list[str] = []
     blocked_reason = None
     for name in pending:
@@ -187,8 +199,8 @@ def select_drains(
         is_uncovered = fleet.usage[would_drain, FILES].sum() > deficit
         if len(selected) >= max_count or (is_uncovered and running_count >= max_uncovered_count):
             break
-        fraction = SOFT_LIMIT_FRACTION if running_count >= max_unavailable else 1.0
-        missing = _compute_missing_capacity(fleet, name, is_draining, fraction, set_labels)
+        fraction = growth_limit if running_count >= max_unavailable else 1.0
+        missing = compute_missing_capacity(fleet, name, is_draining, fraction, set_labels)
         if (missing[FILES:] <= 0).all():
             selected.append(name)
             is_draining = would_drain
@@ -209,7 +221,7 @@ def _defer_large_servers(fleet: FleetArrays, names: list[str]) -> list[str]:
     return sorted(names, key=lambda name: bool(is_large[fleet.indexes[name]]))
 
 
-def _compute_missing_capacity(
+def compute_missing_capacity(
     fleet: FleetArrays, name: str, is_draining: Mask, fraction: float, set_labels: Labels
 ) -> Floats:
     """Return by how much the drain of `name` would exceed `fraction` of the others' capacity."""

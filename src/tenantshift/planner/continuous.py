@@ -50,6 +50,7 @@ def _build_relief_policy(policy: BalancePolicy) -> BalancePolicy:
 
 
 def list_imbalanced_servers(fleet: FleetArrays, dead_band: float) -> list[str]:
+    fleet = fleet.copy_without_spares()
     bands = Bands(fleet, fleet.is_active, _build_policy(dead_band).trigger)
     is_outside = (fleet.usage > bands.upper) | (fleet.usage < bands.lower)
     return fleet.list_names(is_outside.any(axis=1) & fleet.is_active)
@@ -80,7 +81,7 @@ def plan_continuous_round(
     """Relieve file pressure, or else correct an imbalance that `is_sustained`.
 
     The plan stays within the remaining allowance. Only to keep a server from reaching its budget
-    may it use the pending servers in `stages`, or ignore the cooldown.
+    may it use the pending servers in `stages` or a spare, or ignore the cooldown.
     """
     policy, max_move_count = _build_policy(dead_band), daily_move_allowance - used_move_count
     is_pending = fleet.build_mask(list_servers(stages, Stage.PENDING))
@@ -93,7 +94,9 @@ def plan_continuous_round(
         is_critical = fleet.usage[:, FILES] > SOFT_LIMIT_FRACTION * fleet.capacity[:, FILES]
         if not relief.moves and (is_pressured & is_critical).any():
             without_cooldown = replace(constraints, cooling_down=set())
-            relief = yield from plan_balance(fleet, relief_policy, without_cooldown)
+            with_spares = copy.copy(fleet)
+            with_spares.is_spare = np.zeros_like(fleet.is_spare)
+            relief = yield from plan_balance(with_spares, relief_policy, without_cooldown)
         sources = set(fleet.list_names(is_pressured))
         if moves := [move for move in relief.moves if move.source in sources]:
             return Plan(moves[:max_move_count])

@@ -16,6 +16,7 @@ from tenantshift.planner.campaign import (
     describe_unavailable_targets,
     list_servers,
 )
+from tenantshift.planner.chains import fill_chain_target
 from tenantshift.planner.fleet import (
     BYTES,
     FILES,
@@ -56,11 +57,13 @@ def plan_drain(
     source: str,
     constraints: Constraints,
     stages: Stages,
+    chain_target: str | None = None,
 ) -> Planning[Plan]:
     """Place the tenants of `source`, largest first, on the other active servers.
 
     `stages` describes the running campaigns. Their pending servers will be drained later, so
-    they receive only what the others cannot take.
+    they receive only what the others cannot take. So do the empty servers in a campaign's drain,
+    because each is for one chain. The drain's own `chain_target` takes all that it can.
 
     If a tenant fits nowhere, the plan only evicts smaller tenants from a server that can then
     hold it. The caller plans again when those moves have finished.
@@ -68,8 +71,31 @@ def plan_drain(
     inventory = (yield [source]).get(source)
     if inventory is None:
         return Plan([], f"server {source} is unreachable")
+    fleet = fleet.copy_with_usage(fleet.usage.copy())
+    chained: list[PlannedMove] = []
+    if chain_target is not None:
+        chained, inventory = fill_chain_target(fleet, source, chain_target, inventory, constraints)
+        if not inventory.names:
+            return Plan(chained)
+        fleet.apply_moves(chained)
+    if source in stages and (chain_target or Stage.PENDING in stages.values()):
+        fleet.is_avoided = fleet.is_avoided | fleet.select_empty_servers()
+    plan = yield from _plan_inventory(fleet, source, inventory, constraints, stages)
+    if chained:  # A move that waits for the chain's target must not go to a busy server instead.
+        return Plan(chained + plan.moves, plan.blocked_reason)
+    return plan
+
+
+def _plan_inventory(
+    fleet: FleetArrays,
+    source: str,
+    inventory: TenantInventory,
+    constraints: Constraints,
+    stages: Stages,
+) -> Planning[Plan]:
     source_index = fleet.indexes[source]
     eligible = fleet.is_active & ~fleet.build_mask([source]) & fleet.match_version(source_index)
+    eligible = _narrow_mask(eligible, ~fleet.is_reserved)
     eligible = _narrow_mask(eligible, fleet.has_inbound_slots)
     pending = list_servers(stages, Stage.PENDING)
     permanent = eligible & ~fleet.is_avoided & ~fleet.build_mask(pending)
@@ -221,6 +247,8 @@ def _list_alternatives(
     shares = np.tile(_ALLOWED_SHARE * fleet.compute_scale(), (len(fleet.names), 1))
     allowances = np.minimum(free, shares / max(count_withdrawn(stages), 1))
     targets = fleet.build_mask(move.target for move in moves) & ~fleet.is_avoided
+    if (targets & fleet.select_empty_servers()).any():
+        return Alternatives()  # A staged copy is cheaper than one into a busy server.
     indexes = np.flatnonzero(targets & (allowances > 0).all(axis=1))
     indexes = indexes[np.argsort(-free[indexes, FILES], kind="stable")[:_MAX_ALTERNATIVE_COUNT]]
     return Alternatives(

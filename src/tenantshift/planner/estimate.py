@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from tenantshift.planner.campaign import choose_max_draining
+from tenantshift.planner.chains import count_spares
 from tenantshift.planner.fleet import (
     FILES,
     HEADROOM_THRESHOLD,
@@ -33,6 +34,7 @@ class CampaignEstimate:
     size_bytes: int
     duration_seconds: float
     spare_server_count: int
+    missing_spare_count: int  # with as many more, no tenant would move to a pending server
     binding_limit: str | None
     blocked_reason: str | None
 
@@ -52,9 +54,11 @@ def estimate_campaign(
     """Simulate rebuilding the servers named in `rebuilt`, in that order."""
     spares = _create_spare_servers(FleetArrays(servers), rebuilt, max_unavailable)
     is_default = max_draining is None
-    max_draining = max_draining or choose_max_draining(max_unavailable, servers)
+    fleet = FleetArrays([*servers, *spares])
+    spare_count = count_spares(fleet, rebuilt)
+    max_draining = max_draining or choose_max_draining(max_unavailable, servers, spare_count)
     empty = TenantInventory.from_columns([], [], [], [])
-    simulation = Simulation(FleetArrays([*servers, *spares]), constraints, timing, on_move_started)
+    simulation = Simulation(fleet, constraints, timing, on_move_started)
     run_planning(
         simulation.run_campaign(rebuilt, max_unavailable, max_draining, set_labels, is_default),
         {**inventories, **{spare.name: empty for spare in spares}},
@@ -69,6 +73,7 @@ def estimate_campaign(
         size_bytes=outcome.size_bytes,
         duration_seconds=round(outcome.duration_seconds, 1),
         spare_server_count=len(spares),
+        missing_spare_count=outcome.missing_spare_count,
         binding_limit=max(waiting_seconds, key=waiting_seconds.__getitem__, default=None),
         blocked_reason=outcome.blocked_reason,
     )

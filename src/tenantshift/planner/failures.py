@@ -142,6 +142,12 @@ class FailurePolicy:
         """Whether `server` should receive only the tenants that fit on no other."""
         return server in self._targets and now < self._targets[server].avoided_until
 
+    def is_target_failing(self, server: str) -> bool:
+        return server in self._targets and self._targets[server].is_persistent
+
+    def is_tenant_failing(self, tenant: str) -> bool:
+        return tenant in self._tenants and self._tenants[tenant].is_persistent
+
     def list_avoided_targets(self, now: float) -> list[str]:
         return [server for server in self._targets if self.is_target_avoided(server, now)]
 

@@ -46,6 +46,9 @@ class Server:
 
     A server that `is_avoided` receives only a drain's tenants that fit nowhere else. No tenant
     moves to a lower `major_version`. `free_bytes` is the space beyond `size_bytes`, if known.
+
+    While it is empty, a server that `can_stage` copies all of its tenants before the first cuts
+    over. Meanwhile it `is_reserved` for that drain or fill. Balancing leaves a spare empty.
     """
 
     name: str
@@ -60,7 +63,11 @@ class Server:
     is_active: bool = True
     is_unavailable: bool = False  # it would be active if it were running
     is_draining: bool = False
+    is_drained: bool = False  # sealed by a drain, or being converted
     is_avoided: bool = False
+    can_stage: bool = False
+    is_reserved: bool = False
+    is_spare: bool = False
     major_version: int = 0
     free_bytes: int | None = None
     request_rate: float = 0.0
@@ -176,6 +183,10 @@ class FleetArrays:
         self.is_unavailable: Mask = np.array([s.is_unavailable for s in self.servers], dtype=bool)
         self.is_draining: Mask = np.array([s.is_draining for s in self.servers], dtype=bool)
         self.is_avoided: Mask = np.array([s.is_avoided for s in self.servers], dtype=bool)
+        self.is_drained: Mask = np.array([s.is_drained for s in self.servers], dtype=bool)
+        self.can_stage: Mask = np.array([s.can_stage for s in self.servers], dtype=bool)
+        self.is_reserved: Mask = np.array([s.is_reserved for s in self.servers], dtype=bool)
+        self.is_spare: Mask = np.array([s.is_spare for s in self.servers], dtype=bool)
         self.major_versions = np.array([s.major_version for s in self.servers], dtype=np.intp)
         self.has_inbound_slots: Mask = np.array(
             [s.max_inbound_moves > 0 for s in self.servers], dtype=bool
@@ -222,6 +233,16 @@ class FleetArrays:
         fleet = copy.copy(self)
         fleet.usage = usage
         return fleet
+
+    def copy_without_spares(self) -> "FleetArrays":
+        """Return the fleet that is balanced: its spares are inactive until they have a tenant."""
+        fleet = copy.copy(self)
+        fleet.is_active = self.is_active & ~(self.is_spare & (self.usage[:, TENANTS] == 0))
+        return fleet
+
+    def select_empty_servers(self) -> Mask:
+        """Select the servers that could stage copies, and have no tenant and expect none."""
+        return np.asarray(self.can_stage & ~self.is_reserved & (self.usage[:, TENANTS] == 0))
 
     def compute_shares(self, members: Mask) -> Floats:
         """Return each server's fraction of each resource when `members` share them evenly."""

@@ -109,13 +109,18 @@ class Placer:
 def place_new_tenants(
     fleet: FleetArrays, tenants: Sequence[tuple[int, int, Labels]]
 ) -> list[str | None]:
-    """Choose a server for each `(file_count, size_bytes, selector)`, or None if none fits."""
+    """Choose a server for each `(file_count, size_bytes, selector)`, or None if none fits.
+
+    A spare or a reserved server gets only the tenants that fit nowhere else.
+    """
     if not fleet.is_active.any():
         return [None] * len(tenants)
-    placer = Placer(fleet, fleet.is_active)
+    placer, is_used = Placer(fleet, fleet.is_active), ~(fleet.is_spare | fleet.is_reserved)
     servers = []
     for file_count, size_bytes, selector in tenants:
         demand = np.array([0.0, file_count, size_bytes, 1.0])
-        index = placer.place_tenant(demand, fleet.match_selector(selector) if selector else None)
+        allowed = fleet.match_selector(selector)
+        if (index := placer.place_tenant(demand, allowed & is_used)) is None:
+            index = placer.place_tenant(demand, allowed)
         servers.append(None if index is None else fleet.names[index])
     return servers

@@ -19,12 +19,20 @@ from tenantshift.planner.balance import (
 )
 from tenantshift.planner.campaign import (
     REPLANNED_DRAINS_PER_SERVER,
+    DrainSelection,
     Stage,
     Stages,
     choose_max_uncovered,
     count_withdrawn,
     list_servers,
     select_drains,
+)
+from tenantshift.planner.chains import (
+    choose_chain_count,
+    count_spares,
+    list_staging_targets,
+    select_chain_drains,
+    select_new_spares,
 )
 from tenantshift.planner.dispatch import (
     MoveQueue,
@@ -45,7 +53,7 @@ class Timing:
     """Measured rates. A move's rates apply to it alone; the others are shared between moves.
 
     File rates include deleting the retired copy. `fleet_files_per_second` is finite only for
-    servers that share a disk.
+    servers that share a disk. A server cuts over one staged copy in each `cutover_seconds`.
     """
 
     move_overhead_seconds: float = 0.05
@@ -55,6 +63,7 @@ class Timing:
     source_files_per_second: float | None = None  # None: see `SOURCE_SPEED_FACTOR`
     fleet_files_per_second: float = inf
     conversion_seconds: float = 2.0
+    cutover_seconds: float = 0.45
 
     def compute_move_seconds(self, move: PlannedMove) -> float:
         file_seconds = move.file_count / self.move_files_per_second
@@ -63,13 +72,17 @@ class Timing:
 
 @dataclass(slots=True)
 class SimulationResult:
-    """`waiting_seconds` is, by limit, for how long it determined the pace."""
+    """`waiting_seconds` is, by limit, for how long it determined the pace.
+
+    With `missing_spare_count` more empty servers, every drain of a campaign would have had one.
+    """
 
     move_count: int = 0
     file_count: int = 0
     size_bytes: int = 0
     duration_seconds: float = 0.0
     blocked_reason: str | None = None
+    missing_spare_count: int = 0
     waiting_seconds: dict[str, float] = field(default_factory=dict)
 
 
@@ -81,6 +94,7 @@ class _Job(MoveQueue):
         self.planned_targets: dict[str, str] = {}  # by tenant
         self.source = source
         self.running_count = 0
+        self.staged_counts: dict[str, int] = {}  # by target, the copies that have yet to cut over
 
 
 class _Conversions:
@@ -139,7 +153,8 @@ class Simulation:
         }
         self._jobs: list[_Job] = []
         self._is_stalled = False
-        self._running: list[tuple[float, int, str, _Job, PlannedMove]] = []
+        self._chain_targets: dict[str, str] = {}  # by source
+        self._running: list[tuple[float, int, str, _Job, PlannedMove | None]] = []
         self._sequence = itertools.count()
         self._busy_until: dict[str | None, float] = {}  # by server; None is a shared disk
 
@@ -156,6 +171,7 @@ class Simulation:
         self, policy: BalancePolicy, targets: Collection[str] | None = None
     ) -> Planning[None]:
         self._fleet.is_active |= self._fleet.build_mask(targets or ())
+        self._fleet.is_spare &= ~self._fleet.build_mask(targets or ())
         constraints, round_count = self._constraints, 0
         while round_count < MAX_SMALL_ROUNDS:
             planning = plan_balance(self._fleet, policy, constraints, targets)
@@ -182,26 +198,32 @@ class Simulation:
         max_uncovered = inf
         if limits_uncovered_drains:
             max_uncovered = choose_max_uncovered(max_unavailable, len(self._fleet.names))
+        spare_count = count_spares(self._fleet, servers)
+        chain_count = max_draining or max_unavailable
+        if limits_uncovered_drains:
+            chain_count = choose_chain_count(len(servers), spare_count, max_unavailable)
         drain_starts: dict[str, float] = {}
         blocked: list[str] = []
         unplanned: list[str] = []
         converted: list[str] = []
         while not self._is_stalled:
             now = self.outcome.duration_seconds
-            selection = select_drains(
-                self._fleet,
-                stages,
-                (max_draining or max_unavailable) - count_withdrawn(stages),
-                max_unavailable,
-                set_labels,
-                max_uncovered + conversions.count_slow(now) + len(blocked),
-            )
+            max_count = (max_draining or max_unavailable) - count_withdrawn(stages)
+            max_count += len(blocked) * limits_uncovered_drains
+            arguments = self._fleet, stages, max_count, max_unavailable
+            if self._fleet.can_stage.any():
+                selection = select_chain_drains(
+                    *arguments, chain_count=chain_count, set_labels=set_labels, blocked=blocked
+                )
+                self.outcome.missing_spare_count += self._count_new_chains(selection, len(servers))
+            else:
+                delayed_count = conversions.count_slow(now) + len(blocked)
+                selection = select_drains(*arguments, set_labels, max_uncovered + delayed_count)
+            self._start_drains(selection)
             stages |= dict.fromkeys(selection.servers, Stage.DRAINING)
             drain_starts |= dict.fromkeys(selection.servers, now)
-            self._fleet.is_active &= ~self._fleet.build_mask(selection.servers)
-            idle = (
-                [] if list_servers(stages, Stage.PENDING) else converted[len(selection.servers) :]
-            )
+            is_refill_early = not (spare_count or list_servers(stages, Stage.PENDING))
+            idle = converted[len(selection.servers) :] if is_refill_early else []
             unplanned += self._end_longest_drain_plans(REPLANNED_DRAINS_PER_SERVER * len(idle))
             for server in unplanned + selection.servers:
                 if (yield from self._continue_drain(server, stages)):
@@ -225,12 +247,25 @@ class Simulation:
             self.outcome.blocked_reason = selection.blocked_reason or self.outcome.blocked_reason
         else:
             self.outcome.blocked_reason = None
+            spares = select_new_spares(self._fleet, stages, spare_count)
+            self._fleet.is_spare |= self._fleet.build_mask(spares)
             yield from self.run_balance(REFILL_POLICY)
+
+    def _count_new_chains(self, selection: DrainSelection, server_count: int) -> int:
+        is_new = self._fleet.build_mask(set(selection.servers).difference(selection.targets))
+        return int((is_new & ~self._fleet.select_empty_servers()).sum()) if server_count > 1 else 0
+
+    def _start_drains(self, selection: DrainSelection) -> None:
+        self._fleet.is_active &= ~self._fleet.build_mask(selection.servers)
+        self._fleet.is_reserved |= self._fleet.build_mask(selection.targets.values())
+        self._chain_targets.update(selection.targets)
 
     def _continue_drain(self, server: str, stages: Stages) -> Planning[bool]:
         """Queue the next moves off `server`, and return whether it is empty instead."""
+        if target := self._chain_targets.pop(server, None):
+            self._fleet.is_reserved[self._fleet.indexes[target]] = False
         plan = yield from self._model.run(
-            plan_drain(self._fleet, server, self._constraints, stages)
+            plan_drain(self._fleet, server, self._constraints, stages, target)
         )
         if plan.moves:
             self._start_job(server, plan)
@@ -245,7 +280,7 @@ class Simulation:
 
     def _end_longest_drain_plans(self, count: int) -> list[str]:
         """Drop the queued moves of `count` drains, and return their sources."""
-        drains = [job for job in self._jobs if job.source and len(job)]
+        drains = [job for job in self._jobs if job.source and len(job) and not job.staged_counts]
         sources = []
         for job in heapq.nlargest(count, drains, _Job.compute_total_cost):
             moves = job.remove_moves()
@@ -274,9 +309,12 @@ class Simulation:
             self._fleet.inbound_costs[self._fleet.indexes[move.target]] += factor * move.cost
 
     def _start_job(self, source: str | None, plan: Plan) -> None:
+        job = _Job(source)
+        for target in list_staging_targets(self._fleet, plan.moves):
+            job.staged_counts[target] = sum(move.target == target for move in plan.moves)
+        self._fleet.is_reserved |= self._fleet.build_mask(job.staged_counts)
         self._apply_moves(plan.moves)
         self._add_inbound_costs(plan.moves, 1)
-        job = _Job(source)
         job.add_moves(plan.moves, self.outcome.duration_seconds)
         job.alternatives = plan.alternatives
         reduce_allowances(self._jobs, plan)
@@ -310,22 +348,36 @@ class Simulation:
         finished_jobs = []
         while self._running and self._running[0][0] <= self.outcome.duration_seconds:
             _, _, _, job, move = heapq.heappop(self._running)
-            self._slots[move.source].free_outbound_count += 1
-            self._slots[move.target].free_inbound_count += 1
-            self._add_inbound_costs([move], -1)
+            if move is not None:
+                self._slots[move.source].free_outbound_count += 1
+                self._slots[move.target].free_inbound_count += 1
+                self._add_inbound_costs([move], -1)
             job.running_count -= 1
-            if not (job.running_count or len(job)):
+            if job.running_count or len(job):
+                continue
+            if job.staged_counts:
+                self._start_cutovers(job)
+            else:
                 self._jobs.remove(job)
                 finished_jobs.append(job)
         return finished_jobs
+
+    def _start_cutovers(self, job: _Job) -> None:
+        """Model all cutovers of `job` as one running item that has no move."""
+        seconds = max(job.staged_counts.values()) * self._timing.cutover_seconds
+        self._fleet.is_reserved &= ~self._fleet.build_mask(job.staged_counts)
+        job.staged_counts, job.running_count = {}, 1
+        finish_time = self.outcome.duration_seconds + seconds
+        item = finish_time, next(self._sequence), "cutover_seconds", job, None
+        heapq.heappush(self._running, item)
 
     def _advance_clock(self, time: float, limit: str) -> None:
         elapsed = max(time - self.outcome.duration_seconds, 0.0)
         self.outcome.duration_seconds += elapsed
         self.outcome.waiting_seconds[limit] = self.outcome.waiting_seconds.get(limit, 0.0) + elapsed
 
-    def _find_slot_limit(self, job: _Job, move: PlannedMove) -> str:
-        if not len(job):
+    def _find_slot_limit(self, job: _Job, move: PlannedMove | None) -> str:
+        if move is None or not len(job):
             return "longest_move"
         has_free_slot = self._slots[move.source].free_outbound_count > 0
         return "max_inbound_moves" if has_free_slot else "max_outbound_moves"

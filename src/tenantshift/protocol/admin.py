@@ -132,6 +132,7 @@ class ServerUpdate(Input, frozen=True, kw_only=True):
     standby_count: Count | None = None
     allow_degraded_evacuation: bool | None = None
     durability: Durability | None = None
+    is_spare: bool | None = None
     set_labels: Labels = {}
     remove_labels: Annotated[list[LabelText], Meta(max_length=64)] = []
     declared: ServerSpec | None = None
@@ -187,6 +188,7 @@ class ServerView(View, frozen=True, kw_only=True):
     allow_degraded_evacuation: bool = False
     durability: Durability = Durability.SYNCHRONOUS
     sync_state: SyncState = SyncState.DURABLE
+    is_spare: bool = False
     healthy: bool
     generation: int
     primary: str | None
@@ -367,6 +369,7 @@ class MoveSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="move"):
     tenant: Name
     target: Name
     strategy: Strategy = Strategy.AUTO
+    end_blocking_sessions: bool = False
 
 
 class DrainSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="drain"):
@@ -374,6 +377,7 @@ class DrainSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="drain")
 
     servers: Names
     allow_downgrade: bool = False
+    end_blocking_sessions: bool = False
 
 
 class FillSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="fill"):
@@ -399,6 +403,7 @@ class RebuildSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="rebui
     pause_after: PositiveCount | None = None
     windows: Windows = ()  # replace the region's maintenance windows
     allow_downgrade: bool = False
+    end_blocking_sessions: bool = False
 
     def __post_init__(self) -> None:
         check_windows(self.windows)
@@ -438,6 +443,8 @@ class PlanView(View, frozen=True, kw_only=True):
     moves: list[QueuedMoveView]
     blocked_reason: str | None = None
     estimated_duration_seconds: float | None = None
+    tenant_count: int = 0  # on `servers`
+    missing_spare_count: int = 0  # with as many more empty servers, each tenant would move once
     disconnections: dict[str, str] = {}  # by tenant: why its move ends its client connections
 
 
@@ -457,8 +464,10 @@ class OperationView(View, frozen=True, kw_only=True):
     total_move_count: int = 0
     succeeded_move_count: int = 0
     running_move_count: int = 0
+    staged_move_count: int = 0
     rolled_back_move_count: int = 0
     server_steps: dict[str, str] = {}
+    staging_phases: dict[str, str] = {}  # by target
     server_timelines: dict[str, list[TimelineEntry]] = {}  # not in lists of operations
     queued_moves: list[QueuedMoveView] = []
 

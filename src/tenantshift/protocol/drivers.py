@@ -14,6 +14,8 @@ class DriverTraits(Struct, frozen=True, kw_only=True):
     """A tenant is a database that can be adopted or released, and has an owner and a template."""
     has_gateways: bool
     """Clients connect through a gateway."""
+    can_stage: bool
+    """An empty server receives all copies of a drain or fill before the first one cuts over."""
     is_erased_by_every_conversion: bool
     repairs_tenants_after_rollback: bool
     """The server can lose commits by design, so an old disk quarantines none of its tenants."""
@@ -25,6 +27,7 @@ DRIVERS = {
         agent_count=None,
         has_named_databases=False,
         has_gateways=False,
+        can_stage=False,
         is_erased_by_every_conversion=True,
         repairs_tenants_after_rollback=False,
     ),
@@ -33,6 +36,7 @@ DRIVERS = {
         agent_count=AGENT_COUNT,
         has_named_databases=True,
         has_gateways=True,
+        can_stage=True,
         is_erased_by_every_conversion=False,
         repairs_tenants_after_rollback=True,
     ),

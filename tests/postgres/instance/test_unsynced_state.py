@@ -93,14 +93,11 @@ def start_instances(cluster):
         instance.start()
 
 
-def test_unsynced_server_refuses_tenants_until_its_operation_ends(create_cluster):
+def test_server_stays_unsynced_until_its_operation_ends(create_cluster):
     with run_cluster(create_cluster) as cluster:
         cluster.run_json("tenant", "delete", *cluster.create_tenants("db-0", file_count=0), "--yes")
         operation_id = enter_unsynced(cluster)
         assert read_fsync_settings(cluster, TARGET) == {"off"}
-        refused = cluster.run_command("tenant", "create", "new", "--server", TARGET)
-        assert refused.returncode == 1
-        assert "accepts only staged copies" in refused.stderr
         assert "fsync" not in cluster.run_command("doctor").stdout
 
         for agent in cluster.get_processes("db_server", server=TARGET):

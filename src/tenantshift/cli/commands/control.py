@@ -52,6 +52,9 @@ def _format_operation(operation: admin.OperationView) -> str:
     servers_by_step = defaultdict(list)
     for server, step in operation.server_steps.items():
         servers_by_step[f"Servers {step}"].append(server)
+    for server, phase in operation.staging_phases.items():
+        servers_by_step[f"Targets {phase.replace('_', ' ')}"].append(server)
+    staged = f"{operation.staged_move_count:,} staged, " if operation.staged_move_count else ""
     fields = {
         "Operation": f"{operation.id} (region {operation.region})",
         "Subject": describe_subject(operation.spec),
@@ -59,7 +62,7 @@ def _format_operation(operation: admin.OperationView) -> str:
         "Reason": operation.blocked_reason,
         "Bottleneck": operation.bottleneck,
         "Moves": f"{operation.succeeded_move_count:,} of {operation.total_move_count:,} done, "
-        f"{operation.running_move_count:,} running, "
+        f"{operation.running_move_count:,} running, {staged}"
         f"{operation.rolled_back_move_count:,} rolled back",
         "Started": formatting.format_time(operation.created_at),
         "Elapsed": formatting.format_elapsed(operation.created_at, operation.finished_at),

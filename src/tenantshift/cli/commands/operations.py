@@ -35,6 +35,13 @@ AllowDowngradeOption = Annotated[
     bool,
     typer.Option("--allow-downgrade", help="Also move tenants to older PostgreSQL major versions."),
 ]
+EndBlockingSessionsOption = Annotated[
+    bool,
+    typer.Option(
+        "--end-blocking-sessions",
+        help="As a last resort, end the sessions of a tenant that cannot cut over.",
+    ),
+]
 
 
 def move_tenant(
@@ -44,6 +51,7 @@ def move_tenant(
         str, typer.Option("--to", metavar="SERVER", parser=parse_server_name, help="The target.")
     ],
     strategy: Annotated[Strategy, typer.Option(help="How to copy.")] = Strategy.AUTO,
+    end_blocking_sessions: EndBlockingSessionsOption = False,
     detach: DetachOption = False,
     dry_run: DryRunOption = False,
     timeout: TimeoutOption = None,
@@ -56,7 +64,10 @@ def move_tenant(
             f"{tenant} is in region {client.region} and {target} is in region {server.region}: "
             "a tenant never leaves its region"
         )
-    specs = {client: admin.MoveSpec(tenant=tenant, target=target, strategy=strategy)}
+    spec = admin.MoveSpec(
+        tenant=tenant, target=target, strategy=strategy, end_blocking_sessions=end_blocking_sessions
+    )
+    specs = {client: spec}
     _run_operation(session, specs, detach=detach, dry_run=dry_run, timeout_seconds=timeout)
 
 
@@ -65,6 +76,7 @@ def drain_servers(
     names: OptionalServersArgument = None,
     selector: SelectorOption = None,
     allow_downgrade: AllowDowngradeOption = False,
+    end_blocking_sessions: EndBlockingSessionsOption = False,
     detach: DetachOption = False,
     dry_run: DryRunOption = False,
     timeout: TimeoutOption = None,
@@ -76,7 +88,11 @@ def drain_servers(
         session.fleet.require_all_regions()
         raise NotFoundError(f"no server has the labels {formatting.format_labels(labels)}")
     specs = {
-        client: admin.DrainSpec(servers=group, allow_downgrade=allow_downgrade)
+        client: admin.DrainSpec(
+            servers=group,
+            allow_downgrade=allow_downgrade,
+            end_blocking_sessions=end_blocking_sessions,
+        )
         for client, group in groups.items()
     }
     _run_operation(session, specs, detach=detach, dry_run=dry_run, timeout_seconds=timeout)
@@ -127,6 +143,7 @@ def rebuild_servers(
         ),
     ] = None,
     allow_downgrade: AllowDowngradeOption = False,
+    end_blocking_sessions: EndBlockingSessionsOption = False,
     detach: DetachOption = False,
     dry_run: DryRunOption = False,
     timeout: TimeoutOption = None,
@@ -148,6 +165,7 @@ def rebuild_servers(
         pause_after=pause_after,
         windows=tuple(window or ()),
         allow_downgrade=allow_downgrade,
+        end_blocking_sessions=end_blocking_sessions,
     )
     specs = {
         client: spec if labels else replace(spec, servers=group) for client, group in groups.items()
@@ -216,6 +234,10 @@ def _print_plan(session: CommandSession, specs: RegionalSpecs) -> None:
         formatting.format_bytes(sum(move.size_bytes for move in moves)),
     )
     disconnections = dict(sorted(item for plan in plans for item in plan.disconnections.items()))
+    tenant_count = sum(plan.tenant_count for plan in plans)
+    missing_spare_count = sum(plan.missing_spare_count for plan in plans)
+    is_rebuild = any(isinstance(spec, admin.RebuildSpec) for spec in specs.values())
+    moves_per_tenant = round(len(moves) / tenant_count, 2) if is_rebuild and tenant_count else None
     text = formatting.join_sections(
         format_queued_moves(moves, ""),
         "\n".join(
@@ -223,11 +245,25 @@ def _print_plan(session: CommandSession, specs: RegionalSpecs) -> None:
             for tenant, cause in disconnections.items()
         ),
         f"Dry run: {', '.join(totals)}. Nothing was changed.",
+        f"That is {moves_per_tenant:.2f} moves per tenant." if moves_per_tenant else "",
+        describe_missing_spares(missing_spare_count),
         blocked_reason and f"The operation would be blocked: {blocked_reason}",
     )
     servers = [name for plan in plans for name in plan.servers]
-    document = {"servers": servers, "moves": moves, "blocked_reason": blocked_reason or None}
-    session.print_result({**document, "disconnections": disconnections}, text)
+    document = {
+        "servers": servers,
+        "moves": moves,
+        "blocked_reason": blocked_reason or None,
+        "disconnections": disconnections,
+        "moves_per_tenant": moves_per_tenant,
+        "missing_spare_count": missing_spare_count,
+    }
+    session.print_result(document, text)
+
+
+def describe_missing_spares(count: int) -> str:
+    servers = formatting.format_count(count, "more empty server")
+    return f"With {servers}, each tenant would move about once." if count else ""
 
 
 def list_operations(

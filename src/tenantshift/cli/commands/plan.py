@@ -13,6 +13,7 @@ from typing import Annotated, Any
 
 import typer
 
+from tenantshift.cli.commands.operations import describe_missing_spares
 from tenantshift.cli.formatting import (
     format_bytes,
     format_count,
@@ -87,10 +88,13 @@ def plan_campaign(
     conversion_seconds: Annotated[
         float, _build_timing_option("Duration of one conversion.", minimum=0)
     ] = _DEFAULT_TIMING.conversion_seconds,
+    cutover_seconds: Annotated[
+        float, _build_timing_option("Time between two staged moves' cutovers.", minimum=0)
+    ] = _DEFAULT_TIMING.cutover_seconds,
 ) -> None:
     """Estimate a rebuild campaign from CSV inventories. No fleet needs to be running.
 
-    Server columns: name,file_budget and optionally region,labels and the other limits.
+    Server columns: name,file_budget and optionally region,labels,driver and the other limits.
     Tenant columns: name,server,file_count,size_bytes and optionally request_rate,pinned,selector.
     Without --selector or --server, every server is rebuilt.
     """
@@ -101,6 +105,7 @@ def plan_campaign(
         source_files_per_second=source_files_per_second,
         fleet_files_per_second=fleet_files_per_second or math.inf,
         conversion_seconds=conversion_seconds,
+        cutover_seconds=cutover_seconds,
     )
     labels = parse_labels(selector)
     regions = read_regions(servers_path, tenants_path)
@@ -180,12 +185,14 @@ def _print_estimates(session: CommandSession, estimates: dict[str, CampaignEstim
     move_count = sum(estimate.move_count for estimate in estimates.values())
     tenant_count = sum(estimate.tenant_count for estimate in estimates.values())
     spare_count = sum(estimate.spare_server_count for estimate in estimates.values())
+    missing_count = sum(estimate.missing_spare_count for estimate in estimates.values())
     slowest = max(estimates.values(), key=lambda estimate: estimate.duration_seconds)
     document = {
         "move_count": move_count,
         "tenant_count": tenant_count,
         "duration_seconds": slowest.duration_seconds,
         "spare_server_count": spare_count,
+        "missing_spare_count": missing_count,
         "binding_limit": slowest.binding_limit,
         "regions": [{"region": name, **dataclasses.asdict(e)} for name, e in estimates.items()],
     }
@@ -195,7 +202,9 @@ def _print_estimates(session: CommandSession, estimates: dict[str, CampaignEstim
         f"with {format_count(spare_count, 'spare server')}."
     )
     table = format_table((_format_row(*item) for item in estimates.items()), "")
-    session.print_result(document, join_sections(table, summary))
+    session.print_result(
+        document, join_sections(table, summary, describe_missing_spares(missing_count))
+    )
     for name, estimate in estimates.items():
         if estimate.blocked_reason:
             raise RefusedError(f"region {name} cannot finish: {estimate.blocked_reason}")

@@ -87,6 +87,7 @@ def _build_row(server: ServerView, region: str | None) -> dict[str, object]:
         "NAME": server.name,
         "REGION": region,
         "STATE": format_state(server.state),
+        "SPARE": "yes" if server.is_spare else None,
         "HEALTH": _format_health(server),
         "TENANTS": server.tenant_count,
         "FILES": f"{server.file_count:,} ({server.file_count / server.file_budget:.0%})",
@@ -168,6 +169,10 @@ def update_server(
         ),
     ] = None,
     durability: DurabilityOption = None,
+    is_spare: Annotated[
+        bool | None,
+        typer.Option("--spare/--no-spare", help="Keep an empty server for a drain or a campaign."),
+    ] = None,
     labels: LabelOption = None,
     remove_label: Annotated[
         list[str] | None, typer.Option(metavar="KEY", help="Remove a label.")
@@ -184,6 +189,7 @@ def update_server(
         standby_count=standby_count,
         allow_degraded_evacuation=allow_degraded_evacuation,
         durability=durability,
+        is_spare=is_spare,
         set_labels=parse_labels(labels),
         remove_labels=remove_label or [],
     )

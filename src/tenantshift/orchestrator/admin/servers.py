@@ -193,6 +193,7 @@ class ServerAdmin:
             outbound_move_count=capacity.outbound_move_count,
             staged_inbound_move_count=capacity.staged_import_count,
             staged_outbound_move_count=capacity.staged_export_count,
+            is_spare=server.is_spare and capacity.is_empty,
             healthy=self._fleet.is_available(server),
             generation=server.configuration.generation,
             primary=server.configuration.primary,

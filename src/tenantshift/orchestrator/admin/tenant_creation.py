@@ -18,6 +18,7 @@ from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.operations.reported_fleet import choose_servers
+from tenantshift.orchestrator.operations.server_states import wait_until_durable
 from tenantshift.orchestrator.postgres.gateways import fetch_owners
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import (
@@ -103,7 +104,7 @@ class TenantCreation:
     def _group_by_server(self, requests: list[CreationRequest]) -> dict[str, list[CreationRequest]]:
         groups, refused = defaultdict(list), []
         unplaced = [request for request in requests if request.server is None]
-        chosen = iter(choose_servers(self._core.fleet, unplaced) if unplaced else ())
+        chosen = iter(choose_servers(self._core, unplaced) if unplaced else ())
         for request in requests:
             server = request.server or next(chosen)
             record = self._core.fleet.servers.get(server or "")
@@ -123,7 +124,7 @@ class TenantCreation:
     def _record_placement_errors(self, requests: list[CreationRequest]) -> None:
         """A refusal is final only if no unavailable server would take the tenant either."""
         fleet = self._core.fleet
-        servers = choose_servers(fleet, requests, includes_unavailable=True)
+        servers = choose_servers(self._core, requests, includes_unavailable=True)
         for request, server in zip(requests, servers, strict=True):
             message = f"no active server has the capacity and labels for tenant {request.tenant}"
             if server and not fleet.accepts_tenants(fleet.servers[server]):
@@ -154,6 +155,7 @@ class TenantCreation:
         )
         try:
             self._check_server(server)
+            await wait_until_durable(self._catalog, server)
             refusals = await self._catalog.transact(keys, admit)
         except RefusedError as error:
             self.errors |= {request.tenant: error for request in requests}

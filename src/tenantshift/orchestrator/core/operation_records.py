@@ -10,6 +10,7 @@ from tenantshift.catalog.tables import Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.planner.campaign import Stage, count_withdrawn, list_servers
 from tenantshift.protocol.admin import (
+    DrainSpec,
     MoveSpec,
     OperationSpec,
     OperationState,
@@ -36,6 +37,7 @@ class OperationRecord(Record, frozen=True, kw_only=True):
     converted_incarnations: dict[str, int] = field(default_factory=dict)  # while converting
     hook_succeeded_servers: tuple[str, ...] = ()  # converting, and their hook has succeeded
     max_draining: int | None = None  # as chosen at the start; None: `max_unavailable`
+    spare_count: int = 0  # the empty servers that a campaign had at its start, and leaves empty
     sealing_servers: tuple[str, ...] = ()  # draining, and already counted as unavailable
     has_passed_canary: bool = False
     is_admitted: bool = False  # a `move` operation has started its one move
@@ -46,6 +48,11 @@ class OperationRecord(Record, frozen=True, kw_only=True):
     @property
     def allows_downgrade(self) -> bool:
         return allows_downgrade(self.spec)
+
+    @property
+    def ends_blocking_sessions(self) -> bool:
+        spec = self.spec
+        return isinstance(spec, MoveSpec | DrainSpec | RebuildSpec) and spec.end_blocking_sessions
 
     @property
     def rebuild_spec(self) -> RebuildSpec:
@@ -159,12 +166,17 @@ def count_remaining_starts(campaign: OperationRecord) -> int:
     return min(pending_count, pause_after - (len(campaign.stages) - pending_count))
 
 
-def count_allowed_drains(campaign: OperationRecord) -> int:
-    """Return how many drains may start now. None does until every health check has passed."""
+def count_allowed_drains(campaign: OperationRecord, held_count: int = 0) -> int:
+    """Return how many drains may start now. None does until every health check has passed.
+
+    The `held_count` servers whose tenants cannot move count only against an explicit limit.
+    """
     if Stage.CHECKING in campaign.stages.values():
         return 0
     max_count = campaign.max_draining or campaign.rebuild_spec.max_unavailable
     free_count = max_count - count_withdrawn(campaign.stages)
+    if campaign.rebuild_spec.max_draining is None:
+        free_count += held_count
     return min(free_count, count_remaining_starts(campaign))
 
 

@@ -31,7 +31,7 @@ from tenantshift.orchestrator.operations.server_states import (
 )
 from tenantshift.orchestrator.operations.waiting import BLOCKED_RETRY_SECONDS
 from tenantshift.orchestrator.workflows.moves import cancel_move
-from tenantshift.protocol.types import Footprint, MovePhase
+from tenantshift.protocol.types import Footprint
 
 MAX_FINISHED_OPERATIONS = 10_000
 _ARCHIVE_COUNT_PER_TRIM = 1_000
@@ -62,7 +62,7 @@ async def stop_operation_work(context: OperationContext, record: OperationRecord
         *(
             cancel_move(context.core, move, reason)
             for move in view.open_moves.values()
-            if move.operation_id == record.id and move.phase is MovePhase.COPYING
+            if move.operation_id == record.id and move.is_undecided
         )
     )
 

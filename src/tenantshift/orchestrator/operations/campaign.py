@@ -5,10 +5,13 @@ decisions put into the servers' records.
 """
 
 import math
+from collections import Counter
+from functools import partial
 
 from msgspec.structs import replace
 
 from tenantshift.catalog.records import ServerRecord
+from tenantshift.catalog.servers import get_server_keys
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.handoff.administration import RunHook
 from tenantshift.orchestrator.core.operation_records import (
@@ -24,6 +27,7 @@ from tenantshift.orchestrator.core.operation_records import (
     set_stages,
 )
 from tenantshift.orchestrator.core.windows import describe_window_wait
+from tenantshift.orchestrator.operations.archive import sum_move_totals
 from tenantshift.orchestrator.operations.balancing import balance_servers
 from tenantshift.orchestrator.operations.context import (
     OperationContext,
@@ -37,9 +41,11 @@ from tenantshift.orchestrator.operations.server_states import (
     claim_server,
     is_converting,
 )
+from tenantshift.orchestrator.operations.staging_records import set_spare
 from tenantshift.orchestrator.operations.states import conclude_state
 from tenantshift.planner.balance import REFILL_POLICY, REPEATED_REFILL_POLICY, is_balanced
 from tenantshift.planner.campaign import Stage, choose_max_uncovered, list_servers, select_drains
+from tenantshift.planner.chains import choose_chain_count, select_chain_drains, select_new_spares
 from tenantshift.planner.dispatch import Priority
 from tenantshift.protocol.admin import OperationState, RebuildSpec
 from tenantshift.protocol.errors import RefusedError
@@ -152,7 +158,8 @@ class CampaignWorkflow(OperationWorkflow):
             name
             for name, capacity in capacities.items()
             if (capacity.placement_count or record.rebuild_spec.health_hook)
-            and not capacity.inbound_move_count
+            and not (capacity.inbound_move_count or capacity.staged_import_count)
+            and name not in self._context.stagings
             and name not in targets
         ]
         if refilled:
@@ -161,9 +168,12 @@ class CampaignWorkflow(OperationWorkflow):
     async def _start_drains(self, record: OperationRecord) -> bool:
         """Start as many drains as the limits allow, and return whether any started."""
         context, stages, servers = self._context, record.stages, self._fleet.servers
+        spec = record.rebuild_spec
         filling = [servers[name] for name in list_servers(stages, Stage.FILLING)]
         failed_count = sum(not self._fleet.is_available(server) for server in filling)
-        start_count = count_allowed_drains(record) - failed_count
+        held = self._list_held_servers(record)
+        held_count = min(len(held), choose_max_uncovered(spec.max_unavailable, len(servers)))
+        start_count = count_allowed_drains(record, held_count) - failed_count
         if start_count <= 0 or describe_window_wait(context.core, record.spec):
             for subject in ("capacity", "claim"):
                 context.blockers.set_blocker(record.id, subject, None)
@@ -171,21 +181,38 @@ class CampaignWorkflow(OperationWorkflow):
         snapshot = await context.reader.take_snapshot(context.list_drivers(list(stages))[0])
         if record.allows_downgrade:
             snapshot.fleet.allow_downgrades()
-        spec = record.rebuild_spec
-        max_uncovered = self._count_allowed_uncovered_drains(record, len(snapshot.fleet.names))
-        selection = select_drains(
-            snapshot.fleet,
-            stages,
-            start_count,
-            spec.max_unavailable,
-            spec.set_labels,
-            max_uncovered,
-        )
+        arguments = snapshot.fleet, stages, start_count, spec.max_unavailable
+        if snapshot.fleet.can_stage.any():
+            chain_count = spec.max_draining or choose_chain_count(
+                len(stages), record.spare_count, spec.max_unavailable
+            )
+            selection = select_chain_drains(
+                *arguments, chain_count=chain_count, set_labels=spec.set_labels, blocked=held
+            )
+        else:
+            max_uncovered = self._count_allowed_uncovered_drains(record, len(snapshot.fleet.names))
+            selection = select_drains(*arguments, spec.set_labels, max_uncovered)
         context.blockers.set_blocker(record.id, "capacity", selection.blocked_reason)
         with context.blockers.report_errors(record.id, "claim"):
             for name in selection.servers:
-                await claim_server(self._catalog, name, record.id)
-        return bool(selection.servers)
+                target = selection.targets.get(name)
+                await claim_server(self._catalog, name, record.id, target, held_count)
+        return bool(selection.servers) and context.operations.get(record.id) != record
+
+    def _list_held_servers(self, record: OperationRecord) -> list[str]:
+        """Return the running servers whose drains cannot finish until something else changes."""
+        view, blockers, held = self._fleet, self._context.blockers, []
+        waiting = Counter(move.source for move in view.staged_moves.get_blocked().values())
+        waiting.update(
+            m.source for m in view.running_moves.values() if m.blocker or view.describe_stall(m)
+        )
+        for name in list_servers(record.stages, Stage.DRAINING):
+            is_held = 0 < view.get_capacity(name).placement_count <= waiting[name] or any(
+                blockers.has_blocker(record.id, subject) for subject in (name, f"seal/{name}")
+            )
+            if is_held and view.is_available(view.servers[name]):
+                held.append(name)
+        return held
 
     def _count_allowed_uncovered_drains(self, record: OperationRecord, server_count: int) -> float:
         """Servers that are blocked or slow to convert do not count against the default limit."""
@@ -204,6 +231,9 @@ class CampaignWorkflow(OperationWorkflow):
         # Before a canary's pause, a move onto a pending server would have to be repeated.
         is_canary = bool(list_servers(record.stages, Stage.PENDING))
         targets = list_servers(record.stages, Stage.FILLING, Stage.DONE) if is_canary else None
+        # A canary of spares alone would show nothing about tenants on a converted server.
+        if not is_canary or self._has_moved_tenants(record):
+            await self._mark_spares(record)
         options = MoveOptions(record.id, Priority.DRAIN)
         campaign = describe_campaign(self._context, record)
         for policy in REFILL_PASS_POLICIES:
@@ -214,6 +244,16 @@ class CampaignWorkflow(OperationWorkflow):
             if is_canary or is_balanced(snapshot.fleet):
                 break
         await self._finish_refill(record, filling)
+
+    def _has_moved_tenants(self, record: OperationRecord) -> bool:
+        return sum_move_totals(self._context.core, record.id).succeeded_count > 0
+
+    async def _mark_spares(self, record: OperationRecord) -> None:
+        for driver in self._context.list_drivers(list(record.stages)):
+            fleet = self._context.reported.build_fleet(driver)
+            for name in select_new_spares(fleet, record.stages, record.spare_count):
+                mark = partial(set_spare, name=name, is_spare=True)
+                await self._catalog.transact(get_server_keys(name), mark)
 
     async def _finish_refill(self, record: OperationRecord, servers: list[str]) -> None:
         stage = Stage.CHECKING if record.rebuild_spec.health_hook else Stage.DONE

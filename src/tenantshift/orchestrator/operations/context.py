@@ -21,6 +21,11 @@ from tenantshift.orchestrator.operations.scheduler import (
 from tenantshift.orchestrator.operations.snapshot import (
     SnapshotReader,
 )
+from tenantshift.orchestrator.operations.staging_records import (
+    STAGINGS,
+    StagingPhase,
+    StagingRecord,
+)
 from tenantshift.orchestrator.operations.targets import TargetCache
 from tenantshift.orchestrator.operations.waiting import OperationWaiter
 from tenantshift.planner.campaign import Stage
@@ -33,6 +38,7 @@ class OperationContext:
         self.core = core
         self.started_at = asyncio.get_running_loop().time()  # of the catalog session
         self.operations = core.catalog.mirror.get_records(OPERATIONS)
+        self.stagings = core.catalog.mirror.get_records(STAGINGS)
         self.history = MoveHistory(core.catalog.mirror)
         self.scheduler = MoveScheduler(core, self.history)
         self.reported = ReportedFleet(core.fleet, core.catalog.mirror, self.history.failures)
@@ -56,6 +62,11 @@ class OperationContext:
             for name, stage in record.stages.items()
             if stage is not Stage.DONE
         }
+
+    def find_chain(self, source: str) -> StagingRecord | None:
+        """Return the staging of the server that was reserved for the drain of `source`."""
+        stagings = (s for s in self.stagings.values() if s.phase is not StagingPhase.CANCELLING)
+        return next((staging for staging in stagings if staging.source == source), None)
 
     def list_drivers(self, servers: Sequence[str] = ()) -> list[DriverName]:
         """Return the drivers of `servers`, or of all. Tenants never move between drivers."""

@@ -1,5 +1,6 @@
 """Empties and seals draining servers, for `drain` operations and for campaigns."""
 
+import asyncio
 from functools import partial
 
 from tenantshift.catalog.keys import SERVERS
@@ -18,13 +19,14 @@ from tenantshift.orchestrator.operations.context import (
     OperationWorkflow,
     SchedulingWorkflow,
 )
-from tenantshift.orchestrator.operations.scheduler import MoveOptions
+from tenantshift.orchestrator.operations.scheduler import POLL_INTERVAL_SECONDS, MoveOptions
 from tenantshift.orchestrator.operations.server_states import (
     change_server,
     claim_server,
     release_server,
 )
 from tenantshift.orchestrator.operations.snapshot import UNPUBLISHED_PHASES, PlanningSnapshot
+from tenantshift.orchestrator.operations.staging_records import StagingRecord
 from tenantshift.orchestrator.operations.states import conclude_state
 from tenantshift.orchestrator.operations.waiting import BLOCKED_RETRY_SECONDS
 from tenantshift.planner.campaign import Stage, list_servers
@@ -77,6 +79,15 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
 
     async def _move_tenants(self, server: ServerRecord, operation: OperationRecord) -> None:
         context = self._context
+        chain = context.find_chain(server.name)
+        is_waiting = chain is not None and not self._accepts_copies(chain)
+        reason = f"the drain of {server.name} waits for server {chain.target}" if chain else None
+        context.blockers.set_blocker(
+            operation.id, f"chain/{server.name}", reason if is_waiting else None
+        )
+        if is_waiting:  # `StagingWorkflow` gives up a target that does not return.
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            return
 
         def plan_moves(snapshot: PlanningSnapshot) -> Planning[Plan]:
             fleet = snapshot.fleet
@@ -86,7 +97,8 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
             if isinstance(operation.spec, DrainSpec):
                 fleet.is_active &= ~fleet.build_mask(list_servers(operation.stages, Stage.PENDING))
             stages = context.get_campaign_stages()
-            return plan_drain(fleet, server.name, snapshot.constraints, stages)
+            target = self._select_chain_target(snapshot, chain) if chain else None
+            return plan_drain(fleet, server.name, snapshot.constraints, stages, target)
 
         options = MoveOptions(operation.id, Priority.DRAIN)
         # Another operation's move that cannot start must not keep its tenant on this server.
@@ -95,12 +107,32 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
             source = await context.reader.read_source_ahead(
                 server.name, must_wait=context.rounds.is_planning()
             )
-        result = await context.rounds.run_round(server.driver, plan_moves, options, source=source)
+        result = await context.rounds.run_round(
+            server.driver, plan_moves, options, source=source, drained_server=server.name
+        )
         context.blockers.set_blocker(operation.id, server.name, result.blocked_reason)
         if result.blocked_reason or not result.planned_count:
             await context.waiter.wait_before_retry(
                 lambda: count_unmoved_tenants(self._fleet, server.name) <= 0
             )
+
+    def _accepts_copies(self, chain: StagingRecord) -> bool:
+        target = self._fleet.servers.get(chain.target)
+        return (
+            target is not None
+            and target.incarnation == chain.incarnation
+            and self._fleet.accepts_tenants(target)
+        )
+
+    def _select_chain_target(self, snapshot: PlanningSnapshot, chain: StagingRecord) -> str | None:
+        """Only repeated failures send a tenant elsewhere, from where it may have to move again."""
+        failures = self._context.history.failures
+        if failures.is_target_failing(chain.target) or chain.target not in snapshot.fleet.indexes:
+            return None
+        for tenant in failures.list_failed_tenants():
+            if not failures.is_tenant_failing(tenant):
+                snapshot.constraints.failed_targets.pop(tenant, None)
+        return chain.target
 
     async def _reserve_seal(self, server: ServerRecord) -> bool:
         """Return whether the server may be sealed now. Otherwise first wait for a conversion."""
@@ -135,7 +167,8 @@ def count_unmoved_tenants(fleet: FleetView, server: str) -> int:
     """Count the tenants that are placed on `server` and have no open move."""
     capacity = fleet.get_capacity(server)
     moves = filter(None, map(fleet.open_moves.get, capacity.outbound_move_ids))
-    return capacity.placement_count - sum(move.phase in UNPUBLISHED_PHASES for move in moves)
+    moving_count = sum(move.phase in UNPUBLISHED_PHASES for move in moves)
+    return capacity.placement_count - moving_count - len(fleet.staged_moves.get_by_source(server))
 
 
 class DrainOperationWorkflow(OperationWorkflow):

@@ -46,8 +46,9 @@ class EarlyRefillWorkflow(OperationWorkflow):
     spec_types = (RebuildSpec,)
 
     def is_open(self, record: OperationRecord) -> bool:
-        has_started_all = Stage.PENDING not in record.stages.values()
-        return super().is_open(record) and has_started_all and count_withdrawn(record.stages) > 0
+        """With spares, it is not known yet which of the converted servers stay empty."""
+        is_due = Stage.PENDING not in record.stages.values() and not record.spare_count
+        return super().is_open(record) and is_due and count_withdrawn(record.stages) > 0
 
     async def run_step(self, record: OperationRecord) -> None:
         """Offer each converted server to the running drains, then plan the rest of its share."""
@@ -83,7 +84,9 @@ class EarlyRefillWorkflow(OperationWorkflow):
     def _find_idle_servers(self, record: OperationRecord) -> set[str]:
         filling = list_servers(record.stages, Stage.FILLING)
         empty = {name for name in filling if self._fleet.get_capacity(name).is_empty}
-        return empty - self._context.scheduler.queued.by_target.keys()
+        return (
+            empty - self._context.scheduler.queued.by_target.keys() - self._context.stagings.keys()
+        )
 
     async def _fill_servers(self, record: OperationRecord, servers: list[str]) -> None:
         context = self._context

@@ -20,7 +20,9 @@ from tenantshift.orchestrator.operations.scheduler import (
     build_move_request,
     is_temporary_refusal,
 )
+from tenantshift.orchestrator.operations.server_states import wait_until_durable
 from tenantshift.orchestrator.operations.states import conclude_state
+from tenantshift.orchestrator.workflows.moves import cancel_move
 from tenantshift.planner.dispatch import Priority
 from tenantshift.planner.fleet import PlannedMove
 from tenantshift.protocol.admin import MoveSpec, OperationState
@@ -70,7 +72,8 @@ async def check_move_fits(
     context: OperationContext, move: PlannedMove, options: MoveOptions
 ) -> None:
     """Raise the refusal that admission would give, unless waiting in the queue resolves it."""
-    request = build_move_request(move, options)
+    # A target that is not durable is synced for this move.
+    request = replace(build_move_request(move, options), is_stage_only=True)
 
     def try_admission(transaction: RecordTransaction) -> None:
         admit_move(transaction, "dry-run", request)
@@ -128,14 +131,29 @@ class ManualMoveWorkflow(OperationWorkflow):
             return
         move, options = planned
         context.blockers.set_blocker(record.id, "move", None)
+        await wait_until_durable(self._catalog, move.target)
+        await self._cancel_staged_move(move, record.id)
         with context.scheduler.enqueue_moves([move], options) as queue:
             servers = self._fleet.servers
             await queue.wait_until_finished(
                 lambda: not servers.keys() >= {move.source, move.target}, REMOVAL_POLL_SECONDS
             )
-        self._fleet.get_server(move.target)
-        if queue.last_refusal is not None:
+        if self._fleet.get_server(move.target).is_durable and queue.last_refusal is not None:
             raise queue.last_refusal
+
+    async def _cancel_staged_move(self, move: PlannedMove, operation_id: str) -> None:
+        """A campaign's staged move could keep the tenant busy for hours."""
+        for staged in list(self._fleet.staged_moves.get_by_source(move.source).values()):
+            if staged.tenant == move.tenant and staged.is_stage_only:
+                reason = f"operation {operation_id} moves the tenant to {move.target}"
+                await cancel_move(self._context.core, staged, reason)
+                await self._wait_for_decision(staged.id)
+
+    async def _wait_for_decision(self, move_id: str) -> None:
+        moves = self._fleet.open_moves
+        await self._context.waiter.wait_until(
+            lambda: move_id not in moves or moves[move_id].is_decided, REMOVAL_POLL_SECONDS
+        )
 
     async def _record_outcome(self, record: OperationRecord) -> None:
         operation_id = record.id

@@ -12,7 +12,7 @@ from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.planner.dispatch import ServerSlots
 from tenantshift.planner.failures import FailurePolicy
 from tenantshift.planner.fleet import PlannedMove
-from tenantshift.protocol.types import MovePhase, Strategy
+from tenantshift.protocol.types import MovePhase, Strategy, SyncState
 
 _Limit = tuple[int, str]
 """How many more moves may start, and the description of the limit."""
@@ -104,6 +104,8 @@ class MoveGates:
         ]
         if blocker := view.find_import_blocker(server):
             inbound = [(0, blocker.message)]
+        elif server.sync_state not in (SyncState.DURABLE, SyncState.UNSYNCED):
+            inbound = [(0, f"server {name} is {server.sync_state}")]
         if resources.max_moves is not None:
             free_count = resources.max_moves - inbound_count - len(outbound_ids)
             limit = free_count, f"{name} has connections for {resources.max_moves} move(s)"

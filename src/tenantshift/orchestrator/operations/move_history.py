@@ -17,6 +17,7 @@ class MoveHistory:
     def __init__(self, mirror: Mirror) -> None:
         self.loads = LoadEstimates()
         self._operations = mirror.get_records(OPERATIONS)
+        self._servers = mirror.get_records(SERVERS)
         self.failures = FailurePolicy()
         self.rollback_counts: Counter[str | None] = Counter()  # by operation
         self._loop = asyncio.get_running_loop()
@@ -50,7 +51,12 @@ class MoveHistory:
             return
         now = self._loop.time()
         self.last_move_times[move.source] = self.last_move_times[move.target] = now
-        started_at = now - max(move.events[-1].time - move.started_at, 0.0)
+        run_times = [event.time for event in move.events if event.name == MovePhase.COPYING]
+        is_staged = previous is not None and previous.phase is MovePhase.STAGED
+        run_seconds = (
+            0.0 if is_staged else move.events[-1].time - max(run_times, default=move.started_at)
+        )
+        started_at = now - max(run_seconds, 0.0)
         if move.phase is MovePhase.PUBLISHED:
             self.failures.record_success(move.tenant, move.source, move.target, started_at)
         elif move.phase is MovePhase.ABORTED and self._is_retried(move):
@@ -70,7 +76,13 @@ class MoveHistory:
             )
 
     def _is_retried(self, move: MoveRecord) -> bool:
-        """A manual move is not retried, nor one that the end of its operation has cancelled."""
+        """A manual move is not retried, nor one that the end of its operation has cancelled.
+
+        One whose target has lost its staged copies is retried at once.
+        """
+        target = self._servers.get(move.target)
+        if target is not None and target.incarnation != move.target_incarnation:
+            return False
         record = self._operations.get(move.operation_id or "")
         return not (record is None or record.state.is_final or isinstance(record.spec, MoveSpec))
 

@@ -33,7 +33,7 @@ _HOOK_STAGES = {
 async def list_operation_problems(context: OperationContext) -> list[Problem]:
     """An operation that waits for a stalled move is omitted, because the move is listed."""
     fleet = context.core.fleet
-    stalled_ids = {m.operation_id for m in fleet.open_moves.values() if fleet.describe_stall(m)}
+    stalled_ids = {m.operation_id for m in fleet.running_moves.values() if fleet.describe_stall(m)}
     records = context.operations.values()
     now = context.core.environment.get_wall_time()
     problems = (_find_operation_problem(context, r, r.id in stalled_ids) for r in records)
@@ -126,7 +126,7 @@ def _iterate_rollback_problems(context: OperationContext) -> Iterator[Problem]:
 
 def _iterate_stalled_cleanups(context: OperationContext) -> Iterator[Problem]:
     now = context.core.environment.get_wall_time()
-    for move in context.core.fleet.open_moves.values():
+    for move in context.core.fleet.running_moves.values():
         seconds = now - move.events[-1].time
         is_copying = move.phase is MovePhase.COPYING and move.abort_reason is None
         if seconds > CLEANUP_TIMEOUT_SECONDS and not is_copying:

@@ -25,15 +25,22 @@ from tenantshift.orchestrator.operations.scheduler import (
     OperationQueue,
     build_move_request,
 )
+from tenantshift.orchestrator.operations.staging_records import StagingPhase, StagingRecord
 from tenantshift.planner.campaign import Stage, list_servers
 from tenantshift.planner.fleet import PlannedMove, compute_cost
 from tenantshift.protocol.admin import MoveSpec, OperationState, QueuedMoveView, RebuildSpec
 from tenantshift.protocol.errors import TRANSIENT_ERRORS
-from tenantshift.protocol.types import MovePhase
+from tenantshift.protocol.types import ServerState
 
 PUBLISH_INTERVAL_SECONDS = 0.5
 MAX_PUBLISHED_MOVES = 200
 MAX_MOVE_OPERATIONS_PER_PASS = 50
+_STAGING_ACTIVITIES = {
+    StagingPhase.COPYING: "the copies to",
+    StagingPhase.SYNCING: "the sync of",
+    StagingPhase.CUTTING_OVER: "the cutovers to",
+    StagingPhase.CANCELLING: "the rollbacks on",
+}
 
 
 def build_queued_move_view(
@@ -53,7 +60,7 @@ def build_queued_move_view(
 @dataclass
 class _Work:
     queues: list[OperationQueue] = field(default_factory=list)
-    open_moves: list[MoveRecord] = field(default_factory=list)
+    open_moves: list[MoveRecord] = field(default_factory=list)  # without those that wait their turn
 
 
 class ProgressPublisher:
@@ -103,7 +110,8 @@ class ProgressPublisher:
         for queue in self._context.scheduler.queues:
             if queue.options.operation_id in work:
                 work[queue.options.operation_id].queues.append(queue)
-        for move in self._core.fleet.open_moves.values():
+        view = self._core.fleet
+        for move in (*view.running_moves.values(), *view.staged_moves.get_blocked().values()):
             if move.operation_id in work:
                 work[move.operation_id].open_moves.append(move)
         return work
@@ -127,13 +135,14 @@ class ProgressPublisher:
         reasons = Counter(move.waiting_for for move in queued_moves if move.waiting_for)
         limit = reasons.most_common(1)[0][0] if reasons else None
         blocked_reason = self._find_blocked_reason(record.id, work, limit)
+        staging = self._describe_staging(record.id)
         pause = _describe_paused_moves(work.open_moves)
         if blocked_reason or pause:
             self._rate_origins.pop(record.id, None)
         remaining_count, remaining_cost = self._estimate_remaining_work(record, work)
         return Progress(
             blocked_reason=blocked_reason,
-            bottleneck=pause or limit or _describe_running_work(record, work.open_moves),
+            bottleneck=pause or staging or limit or _describe_running_work(record, work.open_moves),
             estimated_finish_at=self._estimate_finish_time(record.id, remaining_cost),
             total_move_count=sum_move_totals(self._core, record.id).succeeded_count
             + remaining_count,
@@ -154,13 +163,44 @@ class ProgressPublisher:
         if reason := self._context.scheduler.describe_window_wait(operation_id):
             return reason
         # A queue behind the moves of other operations is waiting its turn, not blocked.
-        is_region_idle = not self._core.fleet.open_moves
+        is_region_idle = not self._core.fleet.running_moves
+        if stagings := self._list_stagings(operation_id):
+            reasons = list(map(self._explain_staging, stagings))
+            return reasons[0] if all(reasons) else None
         return self._context.blockers.get_blocker(operation_id) or (
             limit if is_region_idle else None
         )
 
     def _explain_open_move(self, move: MoveRecord) -> str | None:
         return self._core.fleet.describe_wait(move)
+
+    def _list_stagings(self, operation_id: str) -> list[StagingRecord]:
+        return [s for s in self._context.stagings.values() if s.operation_id == operation_id]
+
+    def _explain_staging(self, staging: StagingRecord) -> str | None:
+        """Return why a staging without a running move does not advance by itself."""
+        view = self._core.fleet
+        target = view.servers.get(staging.target)
+        if target is None or target.state is not ServerState.ACTIVE:
+            return None  # It is converted again, or its staging is about to end.
+        if reason := view.describe_pause():
+            return f"the region's moves are paused: {reason}"
+        move = next(iter(view.staged_moves.get_by_target(staging.target).values()), None)
+        for name in filter(None, (staging.target, move.source if move else staging.source)):
+            if name in view.servers and not view.is_available(view.servers[name]):
+                return f"server {name} is unavailable"
+        blocker = view.find_import_blocker(target)
+        return blocker.message if blocker else None
+
+    def _describe_staging(self, operation_id: str) -> str | None:
+        if not (stagings := self._list_stagings(operation_id)):
+            return None
+        target, phase = stagings[0].target, stagings[0].phase
+        staged = self._core.fleet.staged_moves.get_by_target(target).values()
+        if phase is StagingPhase.CUTTING_OVER and staged and all(m.pause.is_paused for m in staged):
+            return _describe_paused_moves(list(staged))
+        others = f", and {len(stagings) - 1} more server(s)" if len(stagings) > 1 else ""
+        return f"{_STAGING_ACTIVITIES[phase]} {target} ({len(staged):,} staged){others}"
 
     def _estimate_remaining_work(self, record: OperationRecord, work: _Work) -> tuple[int, float]:
         """Return the count and cost of unfinished moves. An open move is taken to be half done."""
@@ -169,7 +209,10 @@ class ProgressPublisher:
         move_count, cost = self._estimate_unplanned_work(record)
         move_count += len(work.open_moves) + max(sum(map(len, work.queues)), undrained_count)
         cost += sum(queue.compute_total_cost() for queue in work.queues)
-        for move in work.open_moves:
+        staged = self._core.fleet.staged_moves.get_by_operation(record.id).values()
+        waiting = [move for move in staged if move.is_stage_only]
+        move_count += len(waiting)
+        for move in (*work.open_moves, *waiting):
             cost += compute_cost(1, move.footprint.file_count, move.footprint.size_bytes) / 2
         return move_count, cost
 
@@ -180,6 +223,7 @@ class ProgressPublisher:
         if not (isinstance(record.spec, RebuildSpec) and unconverted):
             return 0, 0.0
         refilled_count = min(record.max_draining or record.spec.max_unavailable, len(record.stages))
+        refilled_count *= not record.spare_count
         move_count = cost = 0.0
         for name in view.servers:
             weight = refilled_count / len(view.servers) + (record.stages.get(name) is Stage.PENDING)
@@ -207,7 +251,7 @@ class ProgressPublisher:
 
 
 def _describe_paused_moves(open_moves: Sequence[MoveRecord]) -> str | None:
-    if open_moves and all(m.pause.is_paused and m.phase is MovePhase.COPYING for m in open_moves):
+    if open_moves and all(m.pause.is_paused and m.is_undecided for m in open_moves):
         move = open_moves[0]
         return f"the move of tenant {move.tenant} is paused; run `tenantshift resume {move.id}`"
     return None

@@ -8,10 +8,17 @@ from tenantshift.catalog.admission import CreationRequest
 from tenantshift.catalog.keys import CAPACITIES, REGION, SERVERS
 from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.records import ServerRecord
+from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.fleet import FleetView
+from tenantshift.orchestrator.operations.staging_records import (
+    STAGINGS,
+    StagingPhase,
+    StagingRecord,
+)
 from tenantshift.planner.failures import FailurePolicy
 from tenantshift.planner.fleet import FleetArrays, Server
 from tenantshift.planner.placement import place_new_tenants
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.types import DriverName, Footprint, ServerState
 
 
@@ -20,6 +27,7 @@ def describe_server(
     server: ServerRecord,
     overhead: tuple[int, int] = (0, 0),
     is_avoided: bool = False,
+    staging: StagingRecord | None = None,
 ) -> Server:
     """Return the server's limits, and its reported usage including reservations.
 
@@ -36,6 +44,7 @@ def describe_server(
         footprint = Footprint(*(size * moving_count // tenant_count for size in sizes))
         tenant_count = moving_count
     own_file_count, own_bytes = overhead
+    is_staging = staging is not None and staging.phase is not StagingPhase.CUTTING_OVER
     resources = view.get_resources(server.name)
     return Server(
         name=server.name,
@@ -49,7 +58,11 @@ def describe_server(
         hosts={address.rpartition(":")[0] for address in server.member_addresses.values()},
         is_active=view.accepts_tenants(server),
         is_unavailable=server.state is ServerState.ACTIVE and not view.accepts_tenants(server),
+        is_drained=server.state in (ServerState.DRAINED, ServerState.REBUILDING),
         is_avoided=is_avoided,
+        can_stage=DRIVERS[server.driver].can_stage,
+        is_reserved=is_staging or not server.is_durable,
+        is_spare=server.is_spare and capacity.is_empty,
         major_version=resources.major_version,
         free_bytes=resources.free_bytes
         and max(resources.free_bytes - capacity.reserved.size_bytes, 0),
@@ -62,10 +75,17 @@ def describe_server(
 
 
 def choose_servers(
-    view: FleetView, requests: Sequence[CreationRequest], *, includes_unavailable: bool = False
+    core: OrchestratorCore,
+    requests: Sequence[CreationRequest],
+    *,
+    includes_unavailable: bool = False,
 ) -> list[str | None]:
     """Choose a server for each new tenant; None means that no server has capacity for it."""
-    fleet = FleetArrays(describe_server(view, server) for server in view.servers.values())
+    view, stagings = core.fleet, core.catalog.mirror.get_records(STAGINGS)
+    fleet = FleetArrays(
+        describe_server(view, server, staging=stagings.get(name))
+        for name, server in view.servers.items()
+    )
     if includes_unavailable:
         fleet.is_active |= fleet.is_unavailable
     tenants = [(r.footprint.file_count, r.footprint.size_bytes, r.selector) for r in requests]
@@ -87,6 +107,8 @@ class ReportedFleet:
         self._heartbeat_count = view.heartbeats.received_count
         mirror.subscribe(SERVERS, self._invalidate_server)
         mirror.subscribe(CAPACITIES, self._invalidate_server)
+        self._stagings = mirror.get_records(STAGINGS)
+        mirror.subscribe(STAGINGS, self._invalidate_server)
         mirror.subscribe(REGION.table, self._invalidate_fleet)
 
     def set_overhead(self, name: str, overhead: tuple[int, int]) -> None:
@@ -125,7 +147,8 @@ class ReportedFleet:
             return
         overhead = self._overheads.get(name, self._typical_overhead)
         is_avoided = has_failed or bool(view.find_import_blocker(record))
-        self._descriptions[name] = describe_server(view, record, overhead, is_avoided)
+        staging = self._stagings.get(name)
+        self._descriptions[name] = describe_server(view, record, overhead, is_avoided, staging)
         self._expiry_times[name] = view.heartbeats.summarize_heartbeats(name).expires_at
 
     def _invalidate_server(self, name: str, *_: object) -> None:

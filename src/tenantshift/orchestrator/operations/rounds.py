@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, replace
 
 from tenantshift.catalog.keys import PLACEMENTS
+from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.operation_records import (
     OPERATIONS,
@@ -20,7 +21,14 @@ from tenantshift.orchestrator.operations.snapshot import (
     SnapshotReader,
     SourceTenants,
 )
+from tenantshift.orchestrator.operations.staging_records import (
+    STAGINGS,
+    StagingRecord,
+    get_staging_keys,
+    open_staging,
+)
 from tenantshift.orchestrator.operations.targets import TargetCache, Targets
+from tenantshift.planner.chains import list_staging_targets
 from tenantshift.planner.dispatch import reduce_allowances
 from tenantshift.planner.fleet import Plan
 from tenantshift.planner.steps import Planning
@@ -29,6 +37,9 @@ from tenantshift.protocol.types import DriverName
 
 MIN_PLAN_LIFETIME_SECONDS = 60.0
 MAX_REBALANCE_LOCK_SECONDS = 1.0
+
+_Planner = tuple[str, str | None]
+"""An operation's ID, and the server that it drains in this round."""
 
 
 @dataclass(frozen=True)
@@ -56,6 +67,8 @@ class RoundRunner:
         self._targets = targets
         # Each plan must see the moves of the previous one, or both count on the same capacity.
         self._planning_lock = asyncio.Lock()
+        self._planners: list[_Planner] = []
+        self._stagings = core.catalog.mirror.get_records(STAGINGS)
 
     async def run_round(
         self,
@@ -64,17 +77,26 @@ class RoundRunner:
         options: MoveOptions,
         cooldown_seconds: float = 0.0,
         source: SourceTenants | None = None,
+        drained_server: str | None = None,
     ) -> RoundResult:
-        """Plan, then wait until the moves have started or the fleet has changed under the plan."""
+        """Plan, then wait until the moves have started or the fleet has changed under the plan.
+
+        Except in a rebalance, an empty server that gets several moves stages them.
+        """
         record = self._operations.get(options.operation_id)
         is_rebalance = record is not None and isinstance(record.spec, RebalanceSpec)
-        async with self._hold_planning_lock(is_preemptible=is_rebalance):
+        planner = options.operation_id, drained_server
+        async with self._hold_planning_lock(planner, is_preemptible=is_rebalance):
             snapshot = await self._reader.take_snapshot(driver, cooldown_seconds, source)
             if record and record.allows_downgrade:
                 snapshot.fleet.allow_downgrades()
+            own_targets = (s.target for s in self._stagings.values() if s.is_open_to(*planner))
+            snapshot.fleet.is_reserved &= ~snapshot.fleet.build_mask(own_targets)
             self._targets.invalidate()
             targets = self._targets.get_targets()
             plan = await self._reader.run_planning(snapshot, plan_moves(snapshot))
+            for target in () if is_rebalance else list_staging_targets(snapshot.fleet, plan.moves):
+                await self._open_staging(target, options.operation_id)
         options = replace(options, write_rates=snapshot.write_rates)
         del snapshot  # It holds many inventories, and the wait can be long.
         with self._scheduler.enqueue_moves(plan.moves, options) as queue:
@@ -86,15 +108,29 @@ class RoundRunner:
         blocked_reason = None if queue.admitted_tenants else plan.blocked_reason or refusal
         return RoundResult(len(plan.moves), queue.admitted_tenants, blocked_reason, plan.is_delayed)
 
+    async def _open_staging(self, target: str, operation_id: str) -> None:
+        def open_record(transaction: RecordTransaction) -> None:
+            operation = transaction.get(OPERATIONS[operation_id])
+            if operation is not None and not operation.state.is_final:
+                open_staging(transaction, target, operation_id)
+
+        if target not in self._stagings:
+            keys = [OPERATIONS[operation_id], *get_staging_keys(target)]
+            await self._core.catalog.transact(keys, open_record)
+
     @contextlib.asynccontextmanager
-    async def _hold_planning_lock(self, *, is_preemptible: bool) -> AsyncIterator[None]:
+    async def _hold_planning_lock(
+        self, planner: _Planner, *, is_preemptible: bool
+    ) -> AsyncIterator[None]:
         """A preemptible holder continues without the lock after `MAX_REBALANCE_LOCK_SECONDS`.
 
         The rebalance of a large region may read every tenant, and no drain could start meanwhile.
         If both then count on the same capacity, admission refuses the excess.
         """
-        await self._planning_lock.acquire()
         with contextlib.ExitStack() as release:
+            self._planners.append(planner)
+            release.callback(self._planners.remove, planner)
+            await self._planning_lock.acquire()
             release.callback(self._planning_lock.release)
             if is_preemptible:
                 loop = asyncio.get_running_loop()
@@ -103,6 +139,10 @@ class RoundRunner:
 
     def is_planning(self) -> bool:
         return self._planning_lock.locked()
+
+    def is_planning_for(self, staging: StagingRecord) -> bool:
+        """Whether a plan that may use the target of `staging` is being made, or waits its turn."""
+        return any(staging.is_open_to(*planner) for planner in self._planners)
 
     async def _wait_for_queue(self, queue: OperationQueue, plan: Plan, assumed: Targets) -> None:
         """Give up the plan at once if one of its targets changes, and later if another does.

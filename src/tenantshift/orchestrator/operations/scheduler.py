@@ -36,6 +36,7 @@ from tenantshift.orchestrator.core.windows import describe_window_wait
 from tenantshift.orchestrator.operations.move_gates import MoveGates
 from tenantshift.orchestrator.operations.move_history import MoveHistory
 from tenantshift.orchestrator.operations.queued_moves import QueuedMoves
+from tenantshift.orchestrator.operations.staging_records import STAGINGS, StagingPhase
 from tenantshift.orchestrator.workflows.moves import start_move
 from tenantshift.planner.dispatch import MoveQueue, Priority, ServerSlots, SlotTable, dispatch_moves
 from tenantshift.planner.fleet import PlannedMove
@@ -138,6 +139,7 @@ class MoveScheduler:
         self._history = history
         self.gates = MoveGates(core, history.failures)
         self._operations = core.catalog.mirror.get_records(OPERATIONS)
+        self._stagings = core.catalog.mirror.get_records(STAGINGS)
         self._admitting_inbound: Counter[str] = Counter()
         self._admitting_outbound: Counter[str] = Counter()
         self._has_changes = Wakeup()
@@ -179,7 +181,7 @@ class MoveScheduler:
         view = self._core.fleet
         sources = {
             move.source
-            for move in view.open_moves.values()
+            for move in view.running_moves.values()
             if move.operation_id == operation_id and not view.describe_stall(move)
         }
         queues = [
@@ -197,7 +199,7 @@ class MoveScheduler:
         view = self._core.fleet
         if reason := view.describe_pause():
             return f"the region's moves are paused: {reason}"
-        if not self._is_running(operation_id):
+        if not self.is_running(operation_id):
             return self.describe_window_wait(operation_id) or "the operation is paused"
         return self.gates.explain_wait(source, target)
 
@@ -205,7 +207,7 @@ class MoveScheduler:
         """Return the tenants of `source` whose queued moves wait for more than a running move."""
         if source not in self.queued.by_source:
             return set()
-        is_running = functools.cache(self._is_running)
+        is_running = functools.cache(self.is_running)
         accepts_moves = functools.cache(self.gates.accepts_moves)
         manual_queues = self._manual_queues.by_source.get(source, {}).values()
         return {
@@ -235,7 +237,7 @@ class MoveScheduler:
             return []
 
         def is_ready(queue: OperationQueue) -> bool:
-            return len(queue) > 0 and self._is_running(queue.options.operation_id)
+            return len(queue) > 0 and self.is_running(queue.options.operation_id)
 
         slots = _LazySlots(self._count_slots)
         queues = [
@@ -244,7 +246,7 @@ class MoveScheduler:
         ]
         return dispatch_moves(queues, slots, asyncio.get_running_loop().time())
 
-    def _is_running(self, operation_id: str) -> bool:
+    def is_running(self, operation_id: str) -> bool:
         record = self._operations.get(operation_id)
         is_running = record is not None and record.state is OperationState.RUNNING
         return is_running and not self.describe_window_wait(operation_id)
@@ -282,16 +284,31 @@ class MoveScheduler:
         self._has_changes.notify()
 
     async def _admit_move(self, move: PlannedMove, options: MoveOptions) -> None:
+        staging = self._stagings.get(move.target)
+        is_stage_only = (
+            staging is not None
+            and staging.phase is StagingPhase.COPYING
+            and staging.operation_id == options.operation_id
+        )
+
         def check_operation(transaction: RecordTransaction) -> None:
             options.guard(transaction, read_running_operation(transaction, options.operation_id))
+            if is_stage_only and transaction.get(STAGINGS[move.target]) != staging:
+                raise AdmissionError(Constraint.TARGET_STATE, f"{move.target} has stopped staging")
 
         keys = [OPERATIONS[options.operation_id], *options.guard_keys]
+        keys += [STAGINGS[move.target]] * is_stage_only
         self.gates.check_disk_space(move)
         record = self._operations.get(options.operation_id)
         if record and not record.allows_downgrade:
             self.gates.check_version(move)
         strategy = self._history.failures.get_next_strategy(move.tenant)
-        request = replace(build_move_request(move, options), preferred_strategy=strategy)
+        request = replace(
+            build_move_request(move, options),
+            preferred_strategy=strategy,
+            is_stage_only=is_stage_only,
+            ends_blocking_sessions=record is not None and record.ends_blocking_sessions,
+        )
         await start_move(self._core, request, keys, check_operation)
 
 

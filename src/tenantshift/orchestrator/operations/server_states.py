@@ -5,7 +5,9 @@
 `ServerRecord.operation_id` names the one operation that may advance a server past `cordoned`.
 """
 
+import asyncio
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -13,6 +15,8 @@ from tenantshift.catalog.client import Catalog
 from tenantshift.catalog.keys import SERVERS
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import get_server_keys, read_server, set_server_state
+from tenantshift.catalog.sync_states import request_durable
+from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.core.operation_records import (
     OPERATIONS,
@@ -22,19 +26,26 @@ from tenantshift.orchestrator.core.operation_records import (
     set_operation_state,
     set_stages,
 )
+from tenantshift.orchestrator.operations.staging_records import get_staging_keys, open_staging
 from tenantshift.planner.campaign import Stage
 from tenantshift.protocol.admin import OperationState, RebuildSpec
-from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.types import ServerState
+
+SYNC_TIMEOUT_SECONDS = 10.0
 
 ServerChange = Callable[[RecordTransaction, ServerRecord, OperationRecord | None], None]
 """Receives a server and the operation that owns it."""
 
 
 async def change_server(
-    catalog: Catalog, name: str, change: ServerChange, operation_ids: Sequence[str] = ()
+    catalog: Catalog,
+    name: str,
+    change: ServerChange,
+    operation_ids: Sequence[str] = (),
+    other_keys: Sequence[AnyKey] = (),
 ) -> None:
-    """Run `change` in a transaction over the server, its owner and `operation_ids`."""
+    """Run `change` in a transaction over the server, its owner and the other listed records."""
 
     def apply_change(transaction: RecordTransaction) -> str | None:
         server = read_server(transaction, name).server
@@ -46,7 +57,8 @@ async def change_server(
     owner_id = mirrored.operation_id if mirrored else None
     while True:
         operation_keys = [OPERATIONS[key] for key in (owner_id, *operation_ids) if key]
-        actual_id = await catalog.transact([*get_server_keys(name), *operation_keys], apply_change)
+        keys = [*get_server_keys(name), *operation_keys, *other_keys]
+        actual_id = await catalog.transact(keys, apply_change)
         if actual_id == owner_id:
             return
         owner_id = actual_id
@@ -87,8 +99,14 @@ def release_server(
         set_server_state(transaction, server.name, ServerState.DRAINED)
 
 
-async def claim_server(catalog: Catalog, name: str, operation_id: str) -> None:
-    """Start the operation's drain of a pending server, taking it over from a plain drain."""
+async def claim_server(
+    catalog: Catalog, name: str, operation_id: str, target: str | None = None, held_count: int = 0
+) -> None:
+    """Start the operation's drain of a pending server, taking it over from a plain drain.
+
+    With `target`, the drain starts only if it gets that empty server to stage its tenants. For
+    `held_count`, see `count_allowed_drains`.
+    """
 
     def claim(
         transaction: RecordTransaction, server: ServerRecord, owner: OperationRecord | None
@@ -96,9 +114,11 @@ async def claim_server(catalog: Catalog, name: str, operation_id: str) -> None:
         record = read_running_operation(transaction, operation_id)
         if record.stages[name] is not Stage.PENDING:
             return
-        if isinstance(record.spec, RebuildSpec) and count_allowed_drains(record) <= 0:
+        if isinstance(record.spec, RebuildSpec) and count_allowed_drains(record, held_count) <= 0:
             return
         check_can_claim(server, owner)
+        if target is not None and not open_staging(transaction, target, operation_id, name):
+            return
         if server.state is not ServerState.ACTIVE:
             record = replace(record, previous_states=record.previous_states | {name: server.state})
         set_stages(transaction, record, {name: Stage.DRAINING})
@@ -112,7 +132,29 @@ async def claim_server(catalog: Catalog, name: str, operation_id: str) -> None:
             transaction, name, state, reason=server.state_reason, operation_id=operation_id
         )
 
-    await change_server(catalog, name, claim, [operation_id])
+    await change_server(
+        catalog, name, claim, [operation_id], get_staging_keys(target) if target else ()
+    )
+
+
+async def wait_until_durable(catalog: Catalog, name: str) -> None:
+    """Make a server that stages copies with `fsync` off ready for a tenant that needs it now.
+
+    Its remaining copies are then slower. Raises `UnavailableError` after `SYNC_TIMEOUT_SECONDS`.
+    """
+
+    def is_durable() -> bool:
+        server = catalog.mirror.get_record(SERVERS[name])
+        return server is None or server.is_durable
+
+    if is_durable():
+        return
+    await catalog.transact(get_server_keys(name), partial(request_durable, name=name))
+    try:
+        async with asyncio.timeout(SYNC_TIMEOUT_SECONDS):
+            await catalog.mirror.wait_until(is_durable)
+    except TimeoutError:
+        raise UnavailableError(f"server {name} is still syncing its staged copies") from None
 
 
 def is_converting(server: ServerRecord) -> bool:

@@ -36,6 +36,8 @@ from tenantshift.orchestrator.operations.manual_move import ManualMoveWorkflow
 from tenantshift.orchestrator.operations.problems import list_operation_problems
 from tenantshift.orchestrator.operations.progress import ProgressPublisher
 from tenantshift.orchestrator.operations.rebalancer import Rebalancer
+from tenantshift.orchestrator.operations.staging import DamagedServerWorkflow, StagingWorkflow
+from tenantshift.orchestrator.operations.staging_records import set_spare
 from tenantshift.orchestrator.operations.states import set_state
 from tenantshift.orchestrator.operations.views import OperationReader
 from tenantshift.planner.campaign import Stage, list_servers
@@ -69,6 +71,8 @@ class OperationService(OperationReader):
         self._rebalancer = Rebalancer(context)
         core.engine.register(ServerDrainWorkflow(context))
         core.engine.register(ConversionWorkflow(context))
+        core.engine.register(StagingWorkflow(context))
+        core.engine.register(DamagedServerWorkflow(context))
         core.engine.register(ManualMoveWorkflow(context))
         core.engine.register(DrainOperationWorkflow(context))
         core.engine.register(BalanceOperationWorkflow(context))
@@ -115,6 +119,7 @@ class OperationService(OperationReader):
             created_at=self._core.environment.get_wall_time(),
             stages=dict.fromkeys(servers, Stage.PENDING),
             max_draining=submission.resolve_max_draining(self._context, spec, servers),
+            spare_count=submission.count_campaign_spares(self._context, spec, servers),
         )
         await self._create_record(record, last_rebuild_id)
         if isinstance(spec, admin.DrainSpec):
@@ -191,6 +196,7 @@ class OperationService(OperationReader):
                 return
             for name in servers:
                 uncordon_server(transaction, name)
+                set_spare(transaction, name, is_spare=False)
             if record.stages and transaction.get(LAST_REBUILD_ID) != last_rebuild_id:
                 raise _ConcurrentRebuildError("another rebuild was submitted concurrently")
             if isinstance(record.spec, admin.RebuildSpec):

@@ -43,7 +43,7 @@ READ_TIMEOUT_SECONDS = 3.0
 PLANNING_STEPS_PER_YIELD = 8
 
 # In these phases the catalog still places the tenant on the source.
-UNPUBLISHED_PHASES = (MovePhase.COPYING, MovePhase.HANDED_OFF)
+UNPUBLISHED_PHASES = (MovePhase.COPYING, MovePhase.STAGED, MovePhase.HANDED_OFF)
 
 
 @dataclass(frozen=True)
@@ -127,7 +127,7 @@ class SnapshotReader:
         # A move that finishes during the reads may appear on both of its servers or on neither.
         names = self._select_measured_servers(driver, 0 if source else MAX_RECENT_SERVERS)
         moving_tenants, moves = self._list_moving_tenants(), self._list_moves_to(names)
-        usages = await asyncio.gather(*map(self._read_usage, names))
+        usages = await asyncio.gather(*map(self.read_usage, names))
         usage_by_server = {
             n: usage for n, usage in zip(names, usages, strict=True) if usage is not None
         }
@@ -203,7 +203,8 @@ class SnapshotReader:
         sources, demands, inbound_costs = [], [], defaultdict[int, float](float)
         for move in view.open_moves.values():
             sizes = move.footprint.file_count, move.footprint.size_bytes
-            is_counted = move.id in view.get_capacity(move.source).outbound_move_ids
+            outbound_ids = view.get_capacity(move.source).outbound_move_ids
+            is_counted = move.is_source_staged or move.id in outbound_ids
             if move.source in known and is_counted and move.phase is not MovePhase.ABORTED:
                 sources.append(known[move.source])
                 demands.append((0, *sizes, 1))
@@ -243,7 +244,7 @@ class SnapshotReader:
                 names.append(server.name)
         return names
 
-    async def _read_usage(self, name: str) -> list[TenantUsage] | None:
+    async def read_usage(self, name: str) -> list[TenantUsage] | None:
         view = self._core.fleet
         async with self._read_slots:
             capacity = view.get_capacity(name)
@@ -253,7 +254,7 @@ class SnapshotReader:
             except TenantshiftError:
                 return None
         if capacity is view.get_capacity(name) and not (
-            capacity.reservations or capacity.outbound_move_ids
+            capacity.reservations or capacity.outbound_move_ids or capacity.staged_import_count
         ):
             overhead = (
                 max(capacity.usage.file_count - sum(usage.file_count for usage in usages), 0),
@@ -265,7 +266,7 @@ class SnapshotReader:
     async def _read_source(
         self, name: str, usages: list[TenantUsage] | None = None
     ) -> SourceTenants | None:
-        usages = usages or await self._read_usage(name)
+        usages = usages or await self.read_usage(name)
         if usages is None:
             return None
         async with self._read_slots:

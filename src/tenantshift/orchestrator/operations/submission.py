@@ -12,6 +12,7 @@ from tenantshift.orchestrator.operations.server_states import (
 )
 from tenantshift.planner.balance import MEASURED_REBALANCE_POLICY, REFILL_POLICY
 from tenantshift.planner.campaign import choose_max_draining, order_servers
+from tenantshift.planner.chains import count_spares
 from tenantshift.planner.dispatch import Priority
 from tenantshift.planner.fleet import PlannedMove
 from tenantshift.planner.simulation import Simulation, Timing
@@ -55,7 +56,17 @@ def resolve_max_draining(
         return spec.max_draining
     fleets = map(context.reported.build_fleet, context.list_drivers(servers))
     active = [server for fleet in fleets for server in fleet.servers if server.is_active]
-    return choose_max_draining(spec.max_unavailable, active)
+    spare_count = count_campaign_spares(context, spec, servers)
+    return choose_max_draining(spec.max_unavailable, active, spare_count)
+
+
+def count_campaign_spares(
+    context: OperationContext, spec: admin.OperationSpec, servers: list[str]
+) -> int:
+    if not isinstance(spec, admin.RebuildSpec):
+        return 0
+    fleets = map(context.reported.build_fleet, context.list_drivers(servers))
+    return sum(count_spares(fleet, servers) for fleet in fleets)
 
 
 def check_no_campaign(context: OperationContext, servers: list[str]) -> None:
@@ -102,7 +113,7 @@ async def preview_operation(context: OperationContext, spec: admin.OperationSpec
             f"the servers have {tenant_count:,} tenants, and a dry run covers at most "
             f"{MAX_PREVIEW_TENANT_COUNT:,}; use `tenantshift plan`"
         )
-    views, blocked_reason, duration_seconds = [], None, 0.0
+    views, blocked_reason, duration_seconds, missing_spare_count = [], None, 0.0, 0
     max_draining = resolve_max_draining(context, spec, servers)
     has_work = bool(servers) or isinstance(spec, admin.RebalanceSpec)
     for driver in context.list_drivers(servers) if has_work else ():
@@ -119,6 +130,7 @@ async def preview_operation(context: OperationContext, spec: admin.OperationSpec
         views += [build_queued_move_view(move, options) for move in moves]
         blocked_reason = blocked_reason or simulation.outcome.blocked_reason
         duration_seconds += simulation.outcome.duration_seconds
+        missing_spare_count += simulation.outcome.missing_spare_count
     return admin.PlanView(
         region=context.core.settings.region,
         servers=servers,
@@ -126,6 +138,8 @@ async def preview_operation(context: OperationContext, spec: admin.OperationSpec
         blocked_reason=blocked_reason
         or (describe_window_wait(context.core, spec) if views else None),
         estimated_duration_seconds=duration_seconds,
+        tenant_count=tenant_count,
+        missing_spare_count=missing_spare_count,
     )
 
 

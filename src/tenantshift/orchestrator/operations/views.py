@@ -100,7 +100,9 @@ class OperationReader:
             event.set()
 
     def _build_open_views(self, *records: OperationRecord) -> list[admin.OperationView]:
-        running_counts = Counter(move.operation_id for move in self._core.fleet.open_moves.values())
+        running_counts = Counter(
+            move.operation_id for move in self._core.fleet.running_moves.values()
+        )
         return [
             self._build_view(
                 record,
@@ -130,6 +132,8 @@ class OperationReader:
         if state is OperationState.RUNNING and progress.blocked_reason:
             state, reason = OperationState.BLOCKED, progress.blocked_reason
         is_running = state is OperationState.RUNNING
+        staged_count = len(self._core.fleet.staged_moves.get_by_operation(record.id))
+        stagings = (s for s in self._context.stagings.values() if s.operation_id == record.id)
         return admin.OperationView(
             id=record.id,
             region=self._core.settings.region,
@@ -142,12 +146,15 @@ class OperationReader:
             estimated_finish_at=_convert_time(progress.estimated_finish_at if is_running else None),
             bottleneck=progress.bottleneck,
             total_move_count=max(
-                totals.succeeded_count + running_move_count, progress.total_move_count
+                totals.succeeded_count + running_move_count + staged_count,
+                progress.total_move_count,
             ),
             succeeded_move_count=totals.succeeded_count,
             running_move_count=running_move_count,
+            staged_move_count=staged_count,
             rolled_back_move_count=totals.rolled_back_count,
             server_steps=dict(record.stages) if isinstance(record.spec, admin.RebuildSpec) else {},
+            staging_phases={staging.target: staging.phase for staging in stagings},
             queued_moves=list(progress.queued_moves),
         )
 

@@ -1,0 +1,107 @@
+"""Resumes one server's staged moves, a few at a time, because the server now has live tenants."""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+
+from tenantshift.catalog.admission import AdmissionError
+from tenantshift.catalog.records import MoveRecord
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.core.fleet import FleetView
+from tenantshift.orchestrator.core.operation_records import (
+    OPERATIONS,
+    OperationStoppedError,
+    read_running_operation,
+)
+from tenantshift.orchestrator.operations.context import OperationContext
+from tenantshift.orchestrator.operations.scheduler import POLL_INTERVAL_SECONDS
+from tenantshift.orchestrator.operations.staging_records import StagingRecord
+from tenantshift.orchestrator.workflows.moves import resume_move
+from tenantshift.protocol.types import MovePhase
+
+LONG_RUN_SECONDS = 10.0
+"""A run that takes longer is paced by its target, and no longer delays the next cutover."""
+
+
+def list_inbound_moves(fleet: FleetView, target: str) -> list[MoveRecord]:
+    """Return the moves that hold an inbound slot of `target`."""
+    reservations = fleet.get_capacity(target).reservations.values()
+    return list(filter(None, (fleet.open_moves.get(item.workflow_id) for item in reservations)))
+
+
+class CutoverQueue:
+    """The quietest tenants go first, so that the target has little traffic for the longest time."""
+
+    def __init__(self, context: OperationContext, staging: StagingRecord) -> None:
+        self._context = context
+        self._fleet = context.core.fleet
+        self._staging = staging
+        self._queues: dict[str, list[tuple[float, int, str]]] = {}
+        """By source, each move's request rate, size and ID. The next move is the last."""
+
+    async def start_cutovers(self) -> None:
+        """Resume the next move if the limits allow it now. Otherwise wait for a short time."""
+        if not self._queues:
+            await self._fill_queues()
+        if (move := self._select_move()) is None:
+            capacity = self._fleet.get_capacity(self._staging.target)
+            await self._context.waiter.wait_until(
+                lambda: (
+                    self._select_move() is not None
+                    or self._fleet.get_capacity(self._staging.target) is not capacity
+                ),
+                POLL_INTERVAL_SECONDS,
+            )
+            return
+
+        def check_operation(transaction: RecordTransaction) -> None:
+            read_running_operation(transaction, self._staging.operation_id)
+
+        keys = [OPERATIONS[self._staging.operation_id]]
+        with contextlib.suppress(AdmissionError, OperationStoppedError):
+            await resume_move(self._context.core, move, keys, check_operation)
+            return
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _fill_queues(self) -> None:
+        moves_by_source = defaultdict[str, list[MoveRecord]](list)
+        for move in self._fleet.staged_moves.get_by_target(self._staging.target).values():
+            if _is_resumable(move):
+                moves_by_source[move.source].append(move)
+        for source, moves in moves_by_source.items():
+            usages = await self._context.reader.read_usage(source) or ()
+            rates = {usage.tenant: usage.request_rate for usage in usages}
+            self._queues[source] = sorted(
+                ((rates.get(m.tenant, 0.0), m.footprint.size_bytes, m.id) for m in moves),
+                reverse=True,
+            )
+
+    def _select_move(self) -> MoveRecord | None:
+        scheduler, target = self._context.scheduler, self._staging.target
+        staged = self._fleet.staged_moves.get_by_target(target)
+        for source, queue in list(self._queues.items()):
+            while queue and not _is_resumable(staged.get(queue[-1][-1])):
+                queue.pop()
+            if not queue:
+                del self._queues[source]
+        if self._count_cutovers() >= self._context.core.settings.max_concurrent_cutovers:
+            return None
+        candidates = [
+            queue[-1]
+            for source, queue in self._queues.items()
+            if not scheduler.explain_wait(self._staging.operation_id, source, target)
+        ]
+        return staged[min(candidates)[-1]] if candidates else None
+
+    def _count_cutovers(self) -> int:
+        start_time = self._context.core.environment.get_wall_time() - LONG_RUN_SECONDS
+        return sum(
+            move.phase is MovePhase.COPYING
+            and move.events[-1].time > start_time
+            and not self._fleet.describe_stall(move)
+            for move in list_inbound_moves(self._fleet, self._staging.target)
+        )
+
+
+def _is_resumable(move: MoveRecord | None) -> bool:
+    return move is not None and move.is_stage_only and not move.pause.is_paused
