@@ -1,7 +1,7 @@
-"""Shows two behaviours of stock PostgreSQL, with no tenantshift process and no move.
+"""Shows behaviours of stock PostgreSQL, with no tenantshift process and no move.
 
 Run `python -m experiments.stock_postgres` as root; TEST_POSTGRES_VERSION selects the version.
-See journal/design/durability.md and journal/design/file-budget.md.
+See journal/design/durability.md, file-budget.md and crashed-primary-wal.md.
 """
 
 import contextlib
@@ -10,6 +10,7 @@ import shutil
 import psycopg
 
 from tenantshift.verification.polling import wait_until
+from tests.postgres.instance.test_wal_damage import POSITION_QUERY, zero_wal
 from tests.postgres.support.connections import fetch_value
 from tests.postgres.support.external_server import SERVICE_USER, run_external_server
 from tests.support.mounts import mount_file_system
@@ -91,7 +92,25 @@ def limit_inodes():
                 )
 
 
+def keep_truncation_of_damaged_wal():
+    with run_external_server(standby_count=0) as (primary,):
+        with primary.connect() as connection:
+            connection.execute("CREATE TABLE note AS SELECT generate_series(1, 10000)")
+            connection.execute("VACUUM FREEZE note")
+            connection.execute("CHECKPOINT")
+            name, offset = connection.execute(POSITION_QUERY).fetchone()
+            connection.execute("DELETE FROM note")
+            connection.execute("VACUUM note")
+        primary.crash()
+        zero_wal(primary, name, offset)
+        primary.start()
+        with primary.connect() as connection:
+            row_count = fetch_value(connection, "SELECT count(*) FROM note")
+        print(f"the WAL has lost the DELETE, and the table has {row_count} of its 10000 rows")
+
+
 if __name__ == "__main__":
     end_commit_waits()
     create_files_without_ddl()
     limit_inodes()
+    keep_truncation_of_damaged_wal()

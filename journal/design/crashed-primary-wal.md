@@ -46,17 +46,37 @@ At that rate a server of 20 million files needs about half an hour, and longer f
 
 pgfault-13 had rejected the page check, because an index build writes pages before their WAL. That false alarm now costs a clone, and no evidence.
 
-**What remains in case 4 (L11).** No other instance can replay the WAL then: each is empty, on an earlier timeline, or behind the retained WAL. If the primary's WAL
-is damaged, a change without an LSN can survive, such as a truncation by `VACUUM`. No commit is lost. The first draft called that a second bad disk, but a second reader showed that the other disks
-can be intact: no standby has followed the promotion yet, or none has streamed for the whole retained WAL. So the known issue stays in this narrow form, with an expected failure in the model.
-Copying the WAL across timelines would close the first of these, except if every standby has diverged. Waiting for an operator would close all of them, but would also stop a
-server whose primary is intact and whose standby's disk is old.
+## What remains
+
+In case 4, no other instance can replay the WAL. If that WAL is damaged, a change without an LSN can survive, such as a truncation by `VACUUM`. The first draft called
+that a second bad disk, but a second reader showed that the other disks can be intact. It was the known issue L11, and these fixes were tried or weighed.
+
+| Fix | Result |
+|---|---|
+| Offer the WAL of earlier timelines too, with the history file | **Kept.** A standby that has not followed the promotion now replays both timelines. The model's counterexample is gone, and `test_damaged_primary_that_no_standby_has_followed_is_not_promoted` keeps a table that only lost WAL had dropped. |
+| Wait for an operator in case 4 | Without the rule `SOLE_HOLDER_STARTS`, the model stops forever after a write, a checkpoint and a power loss, with no bad disk. A server of two would stop whenever its new primary crashes during the old one's clone. |
+| Let the new primary change nothing until a standby follows: no autovacuum and no clients | Not built. Each failover would end the promoted standby's sessions, and a setting that a crash leaves behind would stop vacuuming. Vacuums against wraparound and a superuser's sessions would still run. |
+| Detect the truncation | No durable record has a relation's earlier size. The maps are truncated with it, and `relpages` is an estimate. |
+
+Three cases remain, in which no standby is on the primary's history within its retained WAL: each standby is absent or a crashed primary itself, has diverged, or is too far behind.
+
+**Stock PostgreSQL does the same in each of them.** Its crash recovery takes the first invalid record for the end of the WAL, and opens, without even the page check.
+`experiments/stock_postgres.py` runs `DELETE` and `VACUUM` after a checkpoint, crashes the server, and zeroes those records. On versions 15 and 18, the server then starts
+with 0 of the table's 10,000 rows, although no WAL deletes them. A server with `replica_count = 1` has always had that behaviour.
+
+**In the last case, no rule can do better.** Take a standby that has the 10,000 rows, and is behind the retained WAL.
+
+- In one run, the `DELETE` and `VACUUM` precede the last checkpoint and commit, their WAL is removed, and the standby then returns with an old disk. Only the primary has those commits.
+- In the other, the standby is only absent. The same statements follow the last checkpoint, and damage zeroes their records.
+
+Each run has one bad disk. In both, the primary has an empty file and no record about it, and the standby has the rows. The first run must start the primary, or lose commits.
+A rule that refuses the second run therefore also stops the first, in which the primary is intact. So the rest is listed with PostgreSQL's own behaviour in the guarantees.
 
 ## The model
 
 `tests/model/postgres_promotion.py` was written before the code, and calls the functions of `promotion.py`. It has writes, checkpoints that remove WAL, crashes,
 torn records, power losses, a superseded primary that still runs, and one empty, old or damaged disk. Every subset of the instances may answer. In each state it checks that no commit is lost, that no
-instance runs with a change that no WAL has, and that steps without a fault can bring all instances in sync. Removing any of its 12 rules gives a counterexample.
+instance runs with a change that no WAL has, and that steps without a fault can bring all instances in sync. Removing any of its 13 rules gives a counterexample.
 
 | Instances | Faults and writes | States | Time on one core |
 |---|---|---|---|
@@ -96,3 +116,7 @@ So the candidate adds a comment to its history file, which PostgreSQL copies int
 Recovery after `pg_rewind` begins at the common checkpoint's redo position, which can be in a segment that both instances have removed. The postmaster then waits without
 end, and the supervisor counted only starts that failed. It now finds the end of the WAL that recovery can read, and clones the instance if the primary lacks that segment too.
 A timeout alone would also have cloned a standby with a long recovery.
+
+If the primary crashed before that clone, the instance reported no position, and the next promotion waited for it (O37). It now reports an empty range at the fork, or at the end
+of its readable WAL if that is later. That bounds the commits that it has confirmed: the rewind removed its own tail, and it confirms no WAL after a gap. Reporting it as
+damaged would have used up the one bad disk, although its disk is intact.

@@ -23,6 +23,7 @@ from tenantshift.postgres.instance.settings import (
     UncheckedWal,
     WalState,
 )
+from tenantshift.postgres.sql.wal_positions import format_lsn
 
 NAMES = "ABCDE"
 SYSTEM_IDENTIFIER = 1
@@ -35,6 +36,7 @@ class PromotionRule(Enum):
     CRASHED_PRIMARY_REPORTS_POSITION = auto()
     CRASHED_PRIMARY_IS_UNVERIFIED = auto()
     STANDBY_COPIES_WAL = auto()
+    STANDBY_COPIES_ACROSS_TIMELINES = auto()
     STANDBY_IS_PREFERRED = auto()
     SOLE_HOLDER_STARTS = auto()
     CHECK_PAGES = auto()
@@ -107,9 +109,14 @@ def get_position(disk):
     return disk.wal[-1], len(disk.wal)
 
 
-def get_unchecked_wal(disk):
-    timeline = disk.wal[-1]
-    return UncheckedWal(timeline, max(disk.start_lsn, disk.wal.index(timeline)), len(disk.wal))
+def get_fork_lsns(disk):
+    return {item: lsn + 1 for lsn, item in enumerate(disk.wal) if item != disk.wal[-1]}
+
+
+def get_unchecked_wal(disk, has_ancestors=True):
+    forks = get_fork_lsns(disk).items() if has_ancestors else ()
+    history = "".join(f"{timeline} {format_lsn(lsn)}\n" for timeline, lsn in forks)
+    return UncheckedWal(disk.wal[-1], disk.start_lsn, len(disk.wal), history=history)
 
 
 def restart(instance):
@@ -184,11 +191,17 @@ class PromotionModel:
         )
 
     def _is_alone(self, state, index):
-        """Returns whether no other instance is in sync with the one at `index`, or ahead of it."""
+        """Returns whether no standby can replay the WAL of the one at `index`, or is ahead."""
         disk = state.instances[index].disk
         return not any(
-            item.is_standby and get_position(item.disk) >= (disk.wal[-1], disk.start_lsn)
+            get_position(item.disk) >= (disk.wal[-1], disk.start_lsn)
+            or (
+                item.disk.is_consistent
+                and starts_with(disk.wal, item.disk.wal)
+                and len(item.disk.wal) >= disk.start_lsn
+            )
             for item in state.instances
+            if item.is_standby
         )
 
     def _list_statuses(self, state):
@@ -202,6 +215,9 @@ class PromotionModel:
         wal = instance.disk.wal
         has_wal = starts_with(source.disk.wal, wal) and len(wal) >= source.disk.start_lsn
         return source.is_primary and has_wal
+
+    def _get_offered_wal(self, disk):
+        return get_unchecked_wal(disk, PromotionRule.STANDBY_COPIES_ACROSS_TIMELINES in self._rules)
 
     def _build_status(self, instance, is_streaming):
         status = InstanceStatus(INSTALLATION, SYSTEM_IDENTIFIER, None)
@@ -219,7 +235,7 @@ class PromotionModel:
             if PromotionRule.CRASHED_PRIMARY_REPORTS_POSITION not in self._rules:
                 return replace(status, is_damaged=True)
             if PromotionRule.CRASHED_PRIMARY_IS_UNVERIFIED in self._rules:
-                wal = get_unchecked_wal(instance.disk)
+                wal = self._get_offered_wal(instance.disk)
                 return replace(status, is_damaged=True, unchecked_wal=wal)
             is_verified = True
         timeline, lsn = get_position(instance.disk)
@@ -344,14 +360,14 @@ class PromotionModel:
             return False
         if PromotionRule.STANDBY_IS_PREFERRED not in self._rules:
             return True
-        wal = get_unchecked_wal(instance.disk)
+        wal = self._get_offered_wal(instance.disk)
         return promotion.needs_own_pages(wal, SYSTEM_IDENTIFIER, peers, self._count)
 
     def _passes_page_check(self, disk):
         return disk.residue is not Residue.PAGE or PromotionRule.CHECK_PAGES not in self._rules
 
     def _generate_start(self, state, index):
-        """With `trusts_sole_holder`, the known issue L11 is no violation."""
+        """With `trusts_sole_holder`, damage is no violation where no standby can replace it."""
         disk = state.instances[index].disk
         if self._passes_page_check(disk):
             if (
@@ -410,10 +426,7 @@ class PromotionModel:
             return
         has_diverged = not starts_with(source.wal, disk.wal)
         if instance.is_unchecked:
-            fork_lsns = {
-                item: lsn + 1 for lsn, item in enumerate(source.wal) if item != source.wal[-1]
-            }
-            is_at_fork = promotion.can_rewind_wal(get_unchecked_wal(disk), fork_lsns)
+            is_at_fork = promotion.can_rewind_wal(get_unchecked_wal(disk), get_fork_lsns(source))
             if not self._passes_page_check(disk):
                 return
             if not is_at_fork and PromotionRule.REWIND_ONLY_FROM_FORK in self._rules:

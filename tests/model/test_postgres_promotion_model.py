@@ -9,10 +9,12 @@ LOST_COMMIT = "the new primary lacks a commit"
 OUTAGE = "commits never resume"
 UNCOMMITTED_CHANGE = "an instance runs with changes that no WAL has"
 DAMAGED_WAL = "write, bad_disk A damaged"
+UNFOLLOWED_DAMAGE = "crash A, write B, bad_disk B damaged"
 COUNTEREXAMPLES = {
     PromotionRule.CRASHED_PRIMARY_REPORTS_POSITION: ("write, crash A, bad_disk B old", LOST_COMMIT),
     PromotionRule.CRASHED_PRIMARY_IS_UNVERIFIED: (DAMAGED_WAL, LOST_COMMIT),
     PromotionRule.STANDBY_COPIES_WAL: ("write, power_loss", OUTAGE),
+    PromotionRule.STANDBY_COPIES_ACROSS_TIMELINES: (UNFOLLOWED_DAMAGE, UNCOMMITTED_CHANGE),
     PromotionRule.STANDBY_IS_PREFERRED: (DAMAGED_WAL, UNCOMMITTED_CHANGE),
     PromotionRule.SOLE_HOLDER_STARTS: ("write, checkpoint, power_loss", OUTAGE),
     PromotionRule.CHECK_PAGES: (DAMAGED_WAL, UNCOMMITTED_CHANGE),
@@ -53,8 +55,7 @@ def test_server_of_two_survives_the_loss_of_a_disk_during_a_rewind():
     assert search_schedule(PromotionModel(2), schedule).counterexample == []
 
 
-@pytest.mark.xfail(reason="L11", strict=True, raises=AssertionError)
 def test_primary_that_no_standby_has_followed_keeps_no_change_of_its_damaged_wal():
     model = PromotionModel(3, checks_recovery=False, trusts_sole_holder=False)
-    schedule = parse_schedule("ABC", "crash A, write B, bad_disk B damaged")
+    schedule = parse_schedule("ABC", UNFOLLOWED_DAMAGE)
     assert search_schedule(model, schedule).counterexample == []

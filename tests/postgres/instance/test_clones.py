@@ -264,7 +264,8 @@ def run_checkpoint_across_segments(cluster, primary, connection):
     return fetch_value(connection, f"{query} FROM pg_control_checkpoint()")
 
 
-def test_rewound_primary_whose_recovery_lacks_wal_is_cloned(create_cluster):
+@pytest.mark.parametrize("crashes_again", [False, pytest.param(True, marks=pytest.mark.extended)])
+def test_rewound_primary_whose_recovery_lacks_wal_is_cloned(create_cluster, crashes_again):
     """pg_rewind needs only the checkpoint's record, but recovery begins at its redo position."""
     cluster = create_server(create_cluster, wal_keep_size="16MB")
     tenant = create_tenant(cluster)
@@ -288,6 +289,11 @@ def test_rewound_primary_whose_recovery_lacks_wal_is_cloned(create_cluster):
 
     expected = f"{primary.name} is not ready"
     wait_until(lambda: "has already been removed" in read_log(), "its recovery lacks WAL")
+    if crashes_again:  # The next promotion needs the rewound instance as a witness.
+        crash_instances(new_primary)
+        expire_leader_lock(cluster, new_primary)
+        new_primary.start()
     assert expected in cluster.run_command("status").stdout
     assert_instances_have_rows(cluster, tenant, 2)
-    assert "its recovery needs the WAL at" in read_log()
+    event = "standby_follows_crashed_primary" if crashes_again else "its recovery needs the WAL at"
+    assert event in read_log()

@@ -80,7 +80,7 @@ def assert_probe_rows(cluster):
 def assert_is_erased(cluster):
     server = wait_for_sync_state(cluster, TARGET, "damaged")
     assert (server["state"], server["incarnation"]) == ("drained", 2)
-    cluster.wait_until_in_sync()
+    cluster.start()  # This waits for the standbys' clones.
     assert read_fsync_settings(cluster, TARGET) == {"on"}
     with connect_to_server(cluster, TARGET) as connection:
         assert fetch_value(connection, "SELECT to_regclass('tenantshift.probe')") is None

@@ -29,6 +29,7 @@ from tests.postgres.support.replicated_server import (
     crash_instances,
     create_server,
     create_tenant,
+    detach_standby,
     disconnect_standbys,
     get_instances,
     insert_row,
@@ -202,4 +203,30 @@ def test_damaged_primary_is_not_promoted_although_it_has_the_most_wal(create_clu
     with connect_to_server(cluster, "db-0") as connection:
         for _ in range(100):
             connection.execute("SELECT pg_current_xact_id()")
+    assert_instances_have_rows(cluster, tenant, 1)
+
+
+@pytest.mark.extended
+def test_damaged_primary_that_no_standby_has_followed_is_not_promoted(create_cluster):
+    """The lagging standby copies the WAL of both timelines."""
+    cluster = create_server(create_cluster)
+    tenant = create_tenant(cluster)
+    instances = first, promoted, lagging = get_instances(cluster)
+    detach_standby(cluster, lagging)
+    with connect_to_instance(cluster, first) as connection:
+        connection.execute("SELECT pg_switch_wal()")
+    insert_row(cluster, tenant)
+    crash_instances(first)
+    assert promote_standby(cluster, first).name == promoted.name
+    with connect_to_instance(cluster, promoted, tenant) as connection:
+        connection.execute("SET synchronous_commit = local")
+        connection.execute("CHECKPOINT")
+        name, offset = connection.execute(POSITION_QUERY).fetchone()
+        connection.execute("DROP TABLE note")
+    crash_instances(*instances)
+    zero_wal(promoted, name, offset)
+    expire_leader_lock(cluster, promoted)
+
+    cluster.start()
+
     assert_instances_have_rows(cluster, tenant, 1)

@@ -95,8 +95,8 @@ class OfflineWalReader:
                 return None
             upstreams = frozenset(filter(None, [parse_upstream(conninfo.stdout.strip())]))
             if lsn < parse_lsn(control["Minimum recovery ending location"]):
-                wal = wal_files.find_unchecked_wal()
-                return InconsistentStandby(wal, upstreams) if wal else None
+                wal = wal_files.find_unchecked_wal() or wal_files.bound_unreadable_wal()
+                return InconsistentStandby(wal, upstreams)
             if is_complete:
                 return WalState(
                     is_primary=False,

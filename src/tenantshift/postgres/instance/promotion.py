@@ -12,6 +12,7 @@ from tenantshift.postgres.instance.settings import (
     UncheckedWal,
     WalState,
 )
+from tenantshift.postgres.sql.wal_positions import parse_history
 
 
 class PromotionVerdict(Enum):
@@ -97,8 +98,9 @@ def judge_promotion(
 
 def can_replay_wal(standby: WalState, wal: UncheckedWal) -> bool:
     """Return whether `wal` continues the WAL of `standby`."""
-    is_in_range = wal.start_lsn <= standby.replay_lsn < wal.end_lsn
-    return not standby.is_primary and standby.timeline == wal.timeline and is_in_range
+    last_lsns = parse_history(wal.history) | {wal.timeline: wal.end_lsn - 1}
+    last_lsn = last_lsns.get(standby.timeline, -1)
+    return not standby.is_primary and wal.start_lsn <= standby.replay_lsn <= last_lsn
 
 
 def is_sole_wal_holder(

@@ -122,7 +122,7 @@ class PromotionCheck:
         try:
             while lsn < wal.end_lsn:
                 data = await self._peers.fetch_wal(peer, wal, lsn)
-                await asyncio.to_thread(wal_files.append_bytes, wal.timeline, lsn, data)
+                await asyncio.to_thread(wal_files.append_bytes, wal, state.timeline, lsn, data)
                 lsn += len(data)
         except (TenantshiftError, OSError) as error:
             logger.warning("wal_not_copied", source=peer.name, error=str(error))

@@ -102,9 +102,10 @@ class UncheckedWal(Struct, frozen=True):
     """The valid WAL of a crashed primary, or of a standby that needs more to become consistent."""
 
     timeline: int
-    start_lsn: int
+    start_lsn: int  # It can be on an ancestor of `timeline`.
     end_lsn: int
     format_version: int = FORMAT_VERSION
+    history: str = ""  # the history file of `timeline`
 
     @property
     def position(self) -> tuple[int, int]:

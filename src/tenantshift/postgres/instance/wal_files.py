@@ -26,7 +26,8 @@ class WalFiles:
         self._files = files
         self._programs = programs
         self._segment_size = int(self.control["Bytes per WAL segment"])
-        self._fork_lsns = parse_history(files.read_history(self.newest_timeline))
+        self._history = files.read_history(self.newest_timeline)
+        self._fork_lsns = parse_history(self._history)
 
     def find_valid_end(self) -> tuple[int, int]:
         """Return the timeline and the LSN at which recovery finds no further record."""
@@ -35,7 +36,7 @@ class WalFiles:
         return min(ancestors, default=self.newest_timeline), lsn
 
     def find_unchecked_wal(self) -> UncheckedWal | None:
-        """Return the valid WAL of the newest timeline, or None if it lacks the last checkpoint.
+        """Return the valid WAL up to the newest timeline, or None if it lacks the last checkpoint.
 
         An invalid record ends it, whether a power loss has torn that record or the disk is damaged.
         """
@@ -43,12 +44,21 @@ class WalFiles:
         oldest_number = redo_lsn // self._segment_size
         while self._find_segment(oldest_number - 1):
             oldest_number -= 1
-        oldest_lsn = min(redo_lsn, max(fork_lsn, oldest_number * self._segment_size))
-        for start_lsn in dict.fromkeys([oldest_lsn, redo_lsn]):
+        oldest_lsn = oldest_number * self._segment_size
+        for start_lsn in sorted({oldest_lsn, min(redo_lsn, max(fork_lsn, oldest_lsn)), redo_lsn}):
             end_lsn = self._find_end(start_lsn)
             if end_lsn > max(fork_lsn, parse_lsn(self.control["Latest checkpoint location"])):
-                return UncheckedWal(self.newest_timeline, max(start_lsn, fork_lsn), end_lsn)
+                return UncheckedWal(self.newest_timeline, start_lsn, end_lsn, history=self._history)
         return None
+
+    def bound_unreadable_wal(self) -> UncheckedWal:
+        """Return an empty range that is after every commit which this standby has confirmed.
+
+        A rewind has removed its own WAL after the fork, and it confirms WAL only without a gap.
+        """
+        _, end_lsn = self.find_valid_end()
+        lsn = max([end_lsn, *self._fork_lsns.values()])
+        return UncheckedWal(self.newest_timeline, lsn, lsn)
 
     def count_commits(self, start_lsn: int) -> int:
         """Return how many commit records follow `start_lsn`, or 0 if its segment is gone."""
@@ -57,19 +67,25 @@ class WalFiles:
     def read_bytes(self, wal: UncheckedWal, lsn: int) -> bytes:
         """Return the part of `wal` from `lsn` to the end of that segment."""
         number, offset = divmod(lsn, self._segment_size)
-        with self._get_segment_path(wal.timeline, number).open("rb") as file:
+        with self._locate_segment(wal.timeline, parse_history(wal.history), number).open(
+            "rb"
+        ) as file:
             file.seek(offset)
             return file.read(wal.end_lsn - lsn)
 
-    def append_bytes(self, timeline: int, lsn: int, data: bytes) -> None:
-        """Store `data`, which is within one segment, at the end of a detached standby's WAL.
+    def append_bytes(self, wal: UncheckedWal, own_timeline: int, lsn: int, data: bytes) -> None:
+        """Store `data`, a part of one segment of `wal`, at the end of a detached standby's WAL.
 
         The segment is replaced atomically, so the standby replays nothing that is not durable.
         """
         number, offset = divmod(lsn, self._segment_size)
-        path = self._get_segment_path(timeline, number)
-        contents = (path.read_bytes()[:offset] if offset else b"") + data
-        owner_id = path.parent.stat().st_uid
+        own_path = self._get_segment_path(own_timeline, number)
+        contents = (own_path.read_bytes()[:offset] if offset else b"") + data
+        owner_id = own_path.parent.stat().st_uid
+        if own_timeline != wal.timeline:
+            history_file = self._files.get_history_file(wal.timeline)
+            replace_file(history_file, wal.history.encode(), owner_id=owner_id)
+        path = self._locate_segment(wal.timeline, parse_history(wal.history), number)
         replace_file(path, contents.ljust(self._segment_size, b"\0"), owner_id=owner_id)
 
     def _read_redo_lsn(self) -> int:
@@ -81,14 +97,14 @@ class WalFiles:
         high, low = divmod(number, (1 << 32) // self._segment_size)
         return self._files.wal_directory / f"{timeline:08X}{high:08X}{low:08X}"
 
+    def _locate_segment(self, timeline: int, fork_lsns: dict[int, int], number: int) -> Path:
+        """Return the segment's path in the history of `timeline`. A fork's has the later one."""
+        ancestors = (key for key, lsn in fork_lsns.items() if number < lsn // self._segment_size)
+        return self._get_segment_path(min(ancestors, default=timeline), number)
+
     def _find_segment(self, number: int) -> Path | None:
         """Return the file of that segment in this history, unless it is absent or preallocated."""
-        ancestors = (
-            timeline
-            for timeline, fork_lsn in self._fork_lsns.items()
-            if number < fork_lsn // self._segment_size
-        )
-        path = self._get_segment_path(min(ancestors, default=self.newest_timeline), number)
+        path = self._locate_segment(self.newest_timeline, self._fork_lsns, number)
         try:
             with path.open("rb") as file:
                 is_written = any(file.read(_PAGE_HEADER_BYTES))
