@@ -118,13 +118,7 @@ class Supervisor:
             settings, files, markers, wal_reader, self.status.read_status, probe_peers
         )
         self.sync_recovery = SyncRecovery(
-            settings,
-            files,
-            self.installations,
-            markers,
-            self._peers,
-            self._preparation,
-            self.status.report_repair,
+            settings, self.installations, markers, self._peers, self._preparation, self.status
         )
 
     def check_health(self) -> None:
@@ -164,7 +158,7 @@ class Supervisor:
 
     async def _run_instance(self) -> None:
         await self._disk_watchdog.wait_for_disk()
-        await self.sync_recovery.erase_damaged_data()
+        await self.sync_recovery.resolve_open_phase()
         async with _run_monitors(self.sync_control.monitor_instance(self._restart_instance)):
             await self._start_instance()
 

@@ -1,4 +1,4 @@
-"""Erases an instance whose PostgreSQL or host has restarted while `fsync` was off.
+"""Decides about the data of an instance that has restarted in an open sync phase.
 
 The supervisors decide this among themselves, because a power loss can also restart the catalog,
 which then waits for this server. See journal/design/unsynced-staging.md.
@@ -6,16 +6,17 @@ which then waits for this server. See journal/design/unsynced-staging.md.
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Collection
+from enum import Enum, auto
 
 import structlog
 from msgspec.structs import replace
 
-from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.data_preparation import DataPreparation
 from tenantshift.postgres.instance.installation_store import InstallationStore
 from tenantshift.postgres.instance.peers import PeerClient
 from tenantshift.postgres.instance.settings import Installation, InstanceSettings, InstanceStatus
+from tenantshift.postgres.instance.status_reader import StatusReader
 from tenantshift.postgres.instance.sync_markers import SyncMarkerStore
 from tenantshift.postgres.state.sync_phases import SealInstance, SyncMarker, SyncPhase
 from tenantshift.protocol.errors import TenantshiftError
@@ -26,86 +27,117 @@ POLL_INTERVAL_SECONDS = 0.2
 logger = structlog.get_logger()
 
 
-def has_sealed(peer: InstanceStatus, own: SyncMarker) -> bool:
-    marker = peer.sync_marker
-    return marker is not None and (marker.incarnation, marker.phase) == (own.incarnation, own.phase)
+class SealVerdict(Enum):
+    UNDECIDED = auto()
+    ERASE_SERVER = auto()
+    KEEP_SERVER = auto()  # Only an instance with damaged data is erased, and then cloned.
 
 
-def has_outlived(peer: InstanceStatus, own: SyncMarker) -> bool:
-    """Return whether `peer` shows that the disk with the sealed marker `own` is an old one."""
-    marker = peer.sync_marker
-    is_durable = marker is not None and marker.phase is SyncPhase.DURABLE
-    return not has_sealed(peer, own) and (
-        peer.installation.ended_incarnation >= own.next_ended_incarnation
-        or (marker is not None and marker.incarnation + is_durable > own.incarnation)
-    )
+def has_sealed(status: InstanceStatus, sealed: SyncMarker) -> bool:
+    marker = status.sync_marker
+    return bool(marker and (marker.incarnation, marker.phase) == (sealed.incarnation, sealed.phase))
+
+
+def may_seal(status: InstanceStatus, sealed: SyncMarker) -> bool:
+    """Return whether the instance certainly has nothing irreplaceable, and is not sealed yet."""
+    marker = status.sync_marker
+    if _is_reinstalled(status, sealed):
+        return False
+    if marker is None or marker.incarnation < sealed.incarnation:
+        return status.is_empty
+    return marker.incarnation == sealed.incarnation and marker.phase.is_open
+
+
+def judge_seal(own: SyncMarker, peers: Collection[InstanceStatus], peer_count: int) -> SealVerdict:
+    """A peer that cannot seal may have tenants, because the disk with `own` can be an old one."""
+    sealed = [peer for peer in peers if has_sealed(peer, own)]
+    if not all(has_sealed(peer, own) or may_seal(peer, own) for peer in peers):
+        return SealVerdict.KEEP_SERVER
+    if len(sealed) < peer_count:
+        return SealVerdict.UNDECIDED
+    markers = filter(None, [own, *(peer.sync_marker for peer in sealed)])
+    if any(m.is_damaged for m in markers) or any(_is_reinstalled(p, own) for p in sealed):
+        return SealVerdict.ERASE_SERVER
+    return SealVerdict.KEEP_SERVER
+
+
+def _is_reinstalled(status: InstanceStatus, marker: SyncMarker) -> bool:
+    return status.installation.ended_incarnation >= marker.next_ended_incarnation
 
 
 class SyncRecovery:
     def __init__(
         self,
         settings: InstanceSettings,
-        files: DataFiles,
         installations: InstallationStore,
         markers: SyncMarkerStore,
         peers: PeerClient,
         preparation: DataPreparation,
-        report_problem: Callable[[str], None],
+        status: StatusReader,
     ) -> None:
         self._settings = settings
-        self._files = files
         self._installations = installations
         self._markers = markers
         self._peers = peers
         self._preparation = preparation
-        self._report_problem = report_problem
+        self._status = status
 
     async def seal_instance(self, request: SealInstance) -> None:
         """The sender reads the outcome from this instance's status."""
-        own, sealed = self._markers.current, request.marker
-        if own is None:
-            ended_incarnation = self._installations.current.ended_incarnation
-            has_data = not self._files.is_empty or self._files.previous_pgdata.exists()
-            may_seal = not has_data and ended_incarnation < sealed.next_ended_incarnation
-        else:
-            may_seal = own.incarnation == sealed.incarnation and own.phase.is_open
-        if may_seal:
-            self._markers.store_marker(sealed)
+        if may_seal(await self._status.read_status(), request.marker):
+            self._store_seal(request.marker)
 
-    async def erase_damaged_data(self) -> None:
-        """Call this before each start. It returns once PostgreSQL may use the data directory."""
-        if self._markers.phase is SyncPhase.UNSYNCED:
-            logger.warning("unsynced_data_is_damaged")
-            self._markers.store_phase(SyncPhase.SEALED)
+    def _store_seal(self, marker: SyncMarker) -> None:
+        is_damaged = self._markers.phase is SyncPhase.UNSYNCED
+        logger.warning("unsynced_data_is_sealed", is_damaged=is_damaged)
+        self._markers.store_marker(replace(marker, phase=SyncPhase.SEALED, is_damaged=is_damaged))
+
+    async def resolve_open_phase(self) -> None:
+        """Call this before each start. It returns once PostgreSQL may use the data directory.
+
+        Even intact data does not start in an open phase: an old disk would then receive tenants,
+        and a peer could still seal it.
+        """
+        if (marker := self._markers.current) and marker.phase.is_open:
+            self._store_seal(marker)
         while (marker := self._markers.current) and marker.phase is SyncPhase.SEALED:
-            if not await self._try_erasure(marker):
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            statuses = {p.name: status for p, status in (await self._peers.probe_peers()).items()}
+            match judge_seal(marker, statuses.values(), len(self._settings.list_peers())):
+                case SealVerdict.ERASE_SERVER:
+                    self._erase_server(marker)
+                case SealVerdict.KEEP_SERVER:
+                    self._rejoin_server(marker)
+                case SealVerdict.UNDECIDED:
+                    await self._request_seals(marker, statuses)
         self._markers.write_settings(self._markers.phase)
 
-    async def _try_erasure(self, marker: SyncMarker) -> bool:
-        statuses = {p.name: status for p, status in (await self._peers.probe_peers()).items()}
-        if any(has_outlived(status, marker) for status in statuses.values()):
-            logger.warning("unsynced_data_is_old")
-            self._preparation.erase_data(self._installations.current, None)
-            self._markers.store_marker(replace(marker, phase=SyncPhase.DURABLE))
-            return True
-        if unsealed := [
-            peer.name
-            for peer in self._settings.list_peers()
-            if peer.name not in statuses or not has_sealed(statuses[peer.name], marker)
-        ]:
-            self._report_problem(
-                "the server has restarted with fsync off, and is erased once every instance "
-                f"confirms that it holds only staged copies. Next: start {', '.join(unsealed)}; "
-                "if it runs and holds no tenant, start it with an empty directory"
-            )
-            with contextlib.suppress(TenantshiftError):
-                await self._peers.call_peers(SealInstance(marker))
-            return False
+    def _erase_server(self, marker: SyncMarker) -> None:
         logger.warning("unsynced_data_is_erased", incarnation=marker.incarnation)
         reach_failpoint("instance.before_unsynced_erasure")
         installation = Installation(marker.next_ended_incarnation, marker.major_version)
         self._preparation.erase_data(installation, None)
         reach_failpoint("instance.after_unsynced_erasure")
-        self._report_problem("it is being initialized, after a restart with fsync off. Next: wait")
-        return True
+        self._status.report_repair(
+            "it is being initialized, after a restart with fsync off. Next: wait for that"
+        )
+
+    def _rejoin_server(self, marker: SyncMarker) -> None:
+        if marker.is_damaged:
+            logger.warning("unsynced_data_is_old")
+            self._preparation.erase_data(self._installations.current, None)
+        self._markers.store_marker(replace(marker, phase=SyncPhase.DURABLE, is_damaged=False))
+        self._status.report_repair("it is rejoining its server. Next: wait for that")
+
+    async def _request_seals(self, marker: SyncMarker, statuses: dict[str, InstanceStatus]) -> None:
+        names = [
+            peer.name
+            for peer in self._settings.list_peers()
+            if peer.name not in statuses or not has_sealed(statuses[peer.name], marker)
+        ]
+        self._status.report_repair(
+            "the server has restarted with fsync off, and is erased once every instance confirms "
+            f"that it holds only staged copies. Next: start {', '.join(names)}, even empty"
+        )
+        with contextlib.suppress(TenantshiftError):
+            await self._peers.call_peers(SealInstance(marker))
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from tenantshift.handoff.ledger import LocalLedger
-from tenantshift.handoff.records import Record
+from tenantshift.handoff.records import HandoffCommitted, ImportActivated, ImportPrepared, Record
 from tenantshift.handoff.state import LedgerState
 from tenantshift.postgres.sql.quoting import quote_bytes, quote_literal
 from tenantshift.postgres.sql.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
@@ -29,6 +29,8 @@ STANDBY_TIMEOUT_SECONDS = 2.5
 MAX_STANDBY_WAIT_SECONDS = 10.0
 """A standby that makes progress is disconnected too, if it lacks a record for this long."""
 
+_CUTOVER_RECORDS = ImportPrepared, HandoffCommitted, ImportActivated
+"""A tenant's writes wait for these, so the next other record writes a snapshot that is due."""
 _SCHEMA = f"""
 CREATE SCHEMA tenantshift;
 CREATE TABLE tenantshift.server (
@@ -195,7 +197,8 @@ class LedgerStore:
         """
         generation = self.position.generation
         assignments, statements = [_NEXT_LOG_INDEX], [*effects]
-        if needs_snapshot := self._record_count >= RECORDS_PER_SNAPSHOT - 1:
+        is_due = self._record_count >= RECORDS_PER_SNAPSHOT - 1
+        if needs_snapshot := is_due and not isinstance(record, _CUTOVER_RECORDS):
             assignments.append(f"snapshot = {_quote_encoded(self.ledger.state)}")
             statements.append("DELETE FROM tenantshift.log")
         statements = [

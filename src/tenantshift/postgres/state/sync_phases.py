@@ -22,7 +22,7 @@ class SyncPhase(StrEnum):
     UNSYNCED = "unsynced"  # `fsync` may be off, so a restart damages the data.
     SYNCED = "synced"
     DURABLE = "durable"  # final: the data may become irreplaceable
-    SEALED = "sealed"  # final: PostgreSQL never starts on this data again
+    SEALED = "sealed"  # PostgreSQL is stopped, and the peers may count on its erasure.
 
     @property
     def is_open(self) -> bool:
@@ -36,6 +36,7 @@ class SyncMarker(Struct, frozen=True):
     phase: SyncPhase
     next_ended_incarnation: int  # of the installation that would replace the data
     major_version: int | None
+    is_damaged: bool = False  # `SEALED` only: the previous phase was `UNSYNCED`
     format_version: int = FORMAT_VERSION
 
 
