@@ -1,0 +1,68 @@
+# A staged server is made durable once
+
+## The problem
+
+A tenant has 4,800 files, and a checkpoint syncs them one at a time, on each instance. In a prototype, making 16 imports durable took 32 to 85 s that way,
+and 0.2 to 3.1 s with `fsync = off` and one `syncfs`. But a power loss with `fsync` off can corrupt any file of the server, the agents' ledger included,
+and PostgreSQL may then start without an error.
+
+## The rule
+
+**An instance may erase its data only in an open phase, and the server gets nothing irreplaceable while any instance is in one.**
+
+| Step | Stored in | Effect |
+|---|---|---|
+| 1. `unsyncing` | The catalog | Only staged moves are admitted, and the server is chosen as no witness. |
+| 2. `UnsyncedEntered` | The ledger, with `fsync` on | It refuses prepares, creations, adoptions, witnessed deletions and the seal. The deletions that it knows are then stored on other servers. |
+| 3. `recorded` | Each instance's `sync-phase.json` | The instance has read step 2 from its own replica. |
+| 4. `unsynced` | The same | The instance has seen step 3 on every peer. Only then does it turn `fsync` off. |
+| 5. `syncing`, `SyncStarted` | The catalog, the ledger | No instance takes step 3 any more. The primary runs a checkpoint. |
+| 6. `synced` | Each instance | It has run a restartpoint, turned `fsync` on in every process, and called `syncfs`. |
+| 7. `durable` | Each instance, after all have taken step 6 | The phase is closed. |
+| 8. `SyncFinished`, `durable` | The ledger, the catalog | Cutovers begin. |
+
+The phases of steps 3, 4 and 6 are open. An instance that restarts in one seals itself, and asks its peers to seal. A peer does so if it is in an open phase, or empty.
+
+- If all are sealed and one had `fsync` off, all erase their data. The new server reports that, and the catalog starts the next incarnation, which fences every old command and replaces the epoch floors.
+- If all are sealed and none had `fsync` off, they close their phases and start.
+- If a peer cannot seal, the sealed disk may be an old one. It closes its phase, and is first erased if it had `fsync` off.
+
+Each incarnation has one such period, so the phases only advance, and no request needs a revision.
+
+## Details that the rule depends on
+
+- **The setting is outside the data directory.** `ALTER SYSTEM` would give `fsync = off` to every clone and base backup. The supervisor writes an included file, and resets it at each start.
+- **A reload is no barrier.** A backend applies it only between statements, and would meanwhile mark WAL as flushed without syncing it. Before `syncfs`, the supervisor waits until it has seen each process idle in its main loop, or gone. A restart would do the same, but costs a failover.
+- **The checkpoint comes first.** With `fsync` off it discards the queued requests. Otherwise the first checkpoint beside live tenants would still sync every file.
+- **`syncfs` uses a descriptor from before step 4,** so it reports each write that has failed since. A failure counts as damage.
+- **A new ledger checks the instances.** After `server remove` and `server add`, no ledger knows the state. So the primary's phase is also a setting, and an agent that finds it open without its ledger's record syncs the server before it serves.
+- **Roles and settings can be irreplaceable too.** A server that has any keeps `fsync`, unless the campaign's erasing hook has created them, and will again.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| The orchestrator seals and erases the server | A site's power loss restarts the catalog too, which changes no record until each server has confirmed it. The damaged server never would. |
+| Trust the files after a crash of only PostgreSQL | The page cache is intact then, but that needs proof that no disk was remounted or replaced. A repeated conversion costs less than a wrong guess. |
+| Restore a base backup from before step 4 | It would keep roles and the ledger, but looks like an old disk to every other rule. |
+| Turn `fsync` off on adopted servers | No supervisor runs there. Their Patroni would start a corrupt primary, and a standby would clone it. They stage with `fsync` on. |
+| Keep the reservations after an erasure, until each move has rolled back | It needed one more state. A move into an ended incarnation now rolls back by itself. |
+
+## The model
+
+`tests/model/unsynced_staging.py` calls the supervisors' decision functions. Any request that was ever sent can arrive again, each replica of the ledger can lag, and one
+instance can return empty or with any disk that it has had. It checks that PostgreSQL never runs on corrupt files, that nothing can erase a tenant, and that steps without a fault
+end with a serving or an erased server. Removing any of its 10 rules gives a counterexample. The longest search in the default suite has 21,181 states.
+
+The rule was written first, but the model came after the first implementation, whose tests with real power losses had passed. It found two faults there:
+
+- A restart in `recorded` or `synced` seemed harmless, because those files are intact. But an old disk with such a marker then caught up, tenants included, and stayed sealable. A second old disk, months later, would have erased the server. Now every open phase seals at a restart.
+- A replaced instance had data and no marker, so it neither sealed nor showed that the damaged disk was old. The server stayed down. Now each peer that cannot seal keeps the server.
+
+One outage remains, without a loss. If one of three instances is replaced, and the others are damaged before the agent has recorded the state on it (within 2 s of its clone, or
+after step 5), only the clone keeps its data. Its promotion waits for an operator, as after any loss of two disks.
+
+## Tests with real power losses
+
+`test_unsynced_state.py` gives each instance ext4 on a loop device, and shuts that file system down without flushing its journal, which discards all unsynced writes.
+It does so for the whole site at ten points of the steps above. With the call of `syncfs` removed, the test of a power loss after step 8 fails, because PostgreSQL no longer starts.
