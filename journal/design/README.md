@@ -3,6 +3,8 @@
 ## Moves
 
 - [The cutover protocol](cutover-protocol.md)
+- [Staged moves](staged-moves.md)
+- [Cutovers that a tenant blocks](blocked-cutovers.md)
 - [Write pause and the data path](write-pause.md)
 - [The commits in a cutover's pause](cutover-commits.md)
 - [Rebuild time: copying and deleting under live traffic](bulk-io.md)
