@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tenantshift.catalog.admission import AdmissionError, Constraint, MoveRequest
 from tenantshift.catalog.keys import CAPACITIES
 from tenantshift.handoff import records
+from tenantshift.orchestrator.core.windows import write_region_windows
 from tenantshift.orchestrator.recovery import lost_server
 from tenantshift.orchestrator.workflows.moves import resume_move, start_move
 from tenantshift.protocol import admin
@@ -18,7 +19,7 @@ from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.recovery import LossDeclaration
 from tenantshift.protocol.types import Footprint
 from tests.simulation.checker import ViolationError
-from tests.simulation.scenario import ignore_product_errors
+from tests.simulation.scenario import ignore_product_errors, submit_operation
 from tests.simulation.staging import block_cutovers
 from tests.unit.orchestrator.region import simulate
 
@@ -365,3 +366,76 @@ async def test_audit_reports_a_wrong_total_and_a_missing_staged_copy(region):
     state.put_copy(replace(entry, is_staged=False))
     audit = await region.call("region_admin.run_audit")
     assert {m.kind for m in audit.mismatches} == {"missing_staged_copy", "wrong_staged_total"}
+
+
+async def submit_blocked_operation(region, spec):
+    await submit_operation(region.fleet, spec)
+
+    async def find_staged_move():
+        page = await region.call("moves.list_moves", admin.MoveQuery())
+        staged = [move for move in page.items if move.phase == "staged" and move.waiting_for]
+        assert staged
+        return staged[0]
+
+    return await region.fleet.wait_until_passing(find_staged_move)
+
+
+@simulate
+async def test_blocked_move_that_only_balances_rolls_back_instead_of_a_long_pause(region):
+    specs = [admin.TenantSpec(name=f"n{index}", server="db-0", file_count=20) for index in range(6)]
+    await region.call("tenants.create_tenants", specs)
+    requests = record_requests(region)
+    with block_cutovers(lambda step: True):
+        move = await submit_blocked_operation(region, admin.RebalanceSpec())
+        view = await region.wait_for_move(move, "rolled_back")
+    assert (view.failure_cause, "pid 7" in view.error) == ("tenant", True)
+    assert not any(r.move.is_escalated for _, r in requests if isinstance(r, RunExport))
+
+
+@simulate
+async def test_blocked_drain_resumes_only_within_its_windows(region):
+    with block_cutovers(lambda step: True):
+        move = await submit_blocked_operation(region, admin.DrainSpec(servers=["db-1"]))
+        await region.call_with_core(write_region_windows, ("Mon 00:00-00:01",))
+    await asyncio.sleep(300)
+    await region.wait_for_move(move, "staged")
+    await region.call_with_core(write_region_windows, ())
+    await region.wait_for_move(move, "succeeded")
+
+
+@pytest.mark.parametrize(("size_bytes", "phase"), [(0, "rolled_back"), (20e9, "succeeded")])
+@simulate
+async def test_only_a_large_move_outlasts_a_long_outage(region, size_bytes, phase):
+    reached = region.arm_failpoint("server.after_export_started", lambda _: region.kill("db-1"))
+    footprint = Footprint(10, int(size_bytes))
+    request = MoveRequest(tenant="t0", source="db-0", target="db-1", footprint=footprint)
+    move = await region.call_with_core(start_move, request)
+    await reached
+    await asyncio.sleep(150)
+    region.start("db-1")
+    await region.wait_for_move(move, phase)
+
+
+@pytest.mark.parametrize("server", ["db-0", "db-1"])
+@simulate
+async def test_old_disk_keeps_no_slot_of_a_staged_move(region, server):
+    (node,), snapshots = region.get_nodes(server), []
+    reached = region.arm_failpoint(
+        "server.before_export_staged", lambda _: snapshots.append(node.snapshot_disk())
+    )
+    move = await stage_tenant(region)
+    await reached
+    node.cut_power()
+    node.replace_disk(snapshots[0])
+    node.start()
+
+    async def check_slots_free():
+        state = node.member.incarnation.engine.store.ledger.state
+        assert (state.inbound_move_count, state.exports) == (0, {})
+
+    await asyncio.sleep(5)
+    await region.fleet.wait_until_passing(check_slots_free)
+    await region.write_value()
+    await region.fleet.wait_until_passing(lambda: resume_staged_move(region, move))
+    await region.wait_until_consistent()
+    await region.check_value()

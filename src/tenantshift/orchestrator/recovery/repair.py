@@ -29,6 +29,7 @@ from tenantshift.protocol.commands import (
     PruneFloors,
     ServerInventory,
     SetSuspended,
+    StageImport,
     is_final_refusal,
 )
 from tenantshift.protocol.errors import TenantshiftError
@@ -99,7 +100,7 @@ class _RepairPass:
         busy = {copy for workflow_copies in workflows for copy in workflow_copies}
         staged = self._core.fleet.staged_moves.get_by_target(self._name).values()
         self._has_mismatch = bool(set(copies).difference(move.target_copy for move in staged))
-        await self._end_invalid_staged_moves(inventory, placed - active)
+        await self._repair_staged_moves(inventory, placed - active)
         busy |= await self._repeat_adoptions(inventory, busy)
 
         async def repair_reporting_errors(copy: CopyId) -> None:
@@ -112,11 +113,12 @@ class _RepairPass:
         idle = [copy for copy in copies if copy not in busy]
         await map_concurrently(repair_reporting_errors, idle, MAX_CONCURRENT_REPAIRS)
 
-    async def _end_invalid_staged_moves(
+    async def _repair_staged_moves(
         self, inventory: ServerInventory, missing_copies: set[CopyId]
     ) -> None:
-        """A staged move would keep its tenant from being repaired. A missing import is harmless,
-        because the next run copies the tenant again.
+        """Repeat the ends of runs and moves that the disk has lost, and free missing tenants.
+
+        A missing import needs no repair, because the next run copies the tenant again.
         """
         core, name = self._core, self._name
         moves = core.fleet.staged_moves.get_by_source(name).values()
@@ -128,6 +130,11 @@ class _RepairPass:
             if spec.move_id not in core.fleet.open_moves:
                 header = get_current_header(core, name)
                 await core.commands.send(AbortExport(spec, "the move had ended", 0, **header))
+        open_imports = {entry.copy for entry in inventory.copies if entry.holds_inbound_slot}
+        for move in [*core.fleet.staged_moves.get_by_target(name).values()]:
+            if move.target_copy in open_imports:
+                header = get_current_header(core, name)
+                await core.commands.send(StageImport(move.target_copy, move.run_number, **header))
 
     async def _repeat_adoptions(self, inventory: ServerInventory, busy: set[CopyId]) -> set[CopyId]:
         """Return the copies that the rest of this pass must skip."""

@@ -12,7 +12,7 @@ from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.engine import Workflow
 from tenantshift.orchestrator.core.leases import MOVE_SHARD
 from tenantshift.orchestrator.workflows.lost_move import resolve_lost_move
-from tenantshift.orchestrator.workflows.move_steps import MoveSteps
+from tenantshift.orchestrator.workflows.move_steps import MoveSteps, compute_progress_timeout
 from tenantshift.orchestrator.workflows.moves import advance_move, cancel_move
 from tenantshift.orchestrator.workflows.retired_copy import (
     begin_source_revival,
@@ -100,7 +100,7 @@ class MoveWorkflow(Workflow[MoveRecord]):
         cause = error.cause if isinstance(error, TenantshiftError) else None
         if is_final_refusal(error):
             await cancel_move(self._core, record, str(error), cause)
-        elif seconds > self._core.settings.move_progress_timeout_seconds:
+        elif seconds > compute_progress_timeout(self._core.settings, record):
             await cancel_move(
                 self._core, record, f"no progress for {seconds:.0f} s: {error}", cause
             )

@@ -15,6 +15,7 @@ from tenantshift.orchestrator.core.command_sender import (
     CommandHeader,
 )
 from tenantshift.orchestrator.core.context import OrchestratorCore
+from tenantshift.orchestrator.core.settings import OrchestratorSettings
 from tenantshift.orchestrator.workflows.moves import advance_move
 from tenantshift.orchestrator.workflows.staged_moves import get_blocked_interval
 from tenantshift.protocol.commands import (
@@ -50,8 +51,16 @@ from tenantshift.protocol.types import (
 PROMPT_ACTIVATION_SECONDS = 1.0
 ESCALATED_WRITE_PAUSE_MS = 120_000
 """This leaves a third of the promised 3 minutes for a failover during the pause."""
+COPIED_BYTES_PER_SECOND = 100e6
+MAX_OUTAGE_SECONDS = 900.0
 
 _HANDED_OFF_WITHOUT_TOKEN = ExportStatus(ExportState.HANDED_OFF)
+
+
+def compute_progress_timeout(settings: OrchestratorSettings, move: MoveRecord) -> float:
+    """A large move outlasts an outage for about as long as its copy would take again."""
+    copy_seconds = min(move.footprint.size_bytes / COPIED_BYTES_PER_SECOND, MAX_OUTAGE_SECONDS)
+    return max(settings.move_progress_timeout_seconds, copy_seconds)
 
 
 class MoveSteps:
@@ -267,5 +276,5 @@ class MoveSteps:
             ends_blocking_sessions=move.ends_blocking_sessions and move.escalated_run_count > 1,
             min_blocked_seconds=get_blocked_interval(settings),
             max_write_pause_ms=pause_ms,
-            progress_timeout_seconds=settings.move_progress_timeout_seconds,
+            progress_timeout_seconds=compute_progress_timeout(settings, move),
         )
