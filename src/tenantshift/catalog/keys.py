@@ -4,6 +4,7 @@ Only `fleet/` is held in memory. `placement/` is read by key and watched, but ne
 hot path, because an etcd range read costs time for every key that remains in the range.
 """
 
+import re
 from random import Random
 
 from tenantshift.catalog.records import (
@@ -48,6 +49,12 @@ _HEX_COMPLEMENT = str.maketrans(_HEX_DIGITS, _HEX_DIGITS[::-1])
 def generate_id(kind: str, wall_time: float, random: Random) -> str:
     """Return a unique ID. IDs of one `kind` sort by time."""
     return f"{kind}-{max(0, int(wall_time * 1000)):011x}{random.getrandbits(40):010x}"
+
+
+def parse_id_time(record_id: str) -> float:
+    """Return the wall time in an ID of `generate_id`, or 0 for any other text."""
+    match = re.fullmatch(r"\w+-([0-9a-f]{11})[0-9a-f]{10}", record_id)
+    return int(match[1], 16) / 1000 if match else 0.0
 
 
 def get_history_name(record_id: str) -> str:

@@ -35,6 +35,8 @@ class DataPlaneSettings(Struct, frozen=True, kw_only=True):
     """Time after which a backend that no client uses is closed."""
     stall_timeout_s: _Seconds = 15
     """Maximum time for which a client may stall during its login, or within a message."""
+    drain_timeout_s: _Seconds = 86_400
+    """Maximum time for which a process that a restart has replaced keeps its clients."""
 
 
 @dataclass(frozen=True)
@@ -172,12 +174,6 @@ class Statistics:
 
 class DataPlane(Protocol):
     """What the control plane calls. A tenant without connections keeps only a pause."""
-
-    async def start_listening(self, host: str, port: int) -> int:
-        """Return the bound port."""
-
-    async def stop_serving(self, drain_timeout_seconds: float) -> None:
-        """Stop listening, let open transactions end, and close every connection."""
 
     def has_connections(self, tenant: str) -> bool:
         """Return whether `tenant` has a client or a backend. Its lease is needed that long."""

@@ -6,18 +6,24 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from tenantshift.gateway.control.plane import GatewayControl
+from tenantshift.gateway.control.predecessors import Predecessors
 from tenantshift.gateway.interface import DataPlane
 
 _PREFIX = "tenantshift_gateway_"
 
 
 class GatewayMetrics(Collector):
-    def __init__(self, control: GatewayControl, data_plane: DataPlane) -> None:
+    def __init__(
+        self, control: GatewayControl, data_plane: DataPlane, predecessors: Predecessors
+    ) -> None:
+        self._predecessors = predecessors
         self._control = control
         self._data_plane = data_plane
 
     def collect(self) -> Iterator[Metric]:
         counts, routes = self._data_plane.get_statistics(), self._control.routes.values()
+        self._predecessors.refresh_addresses()
+        draining_count = len(self._predecessors.addresses)
         gauge, counter = GaugeMetricFamily, CounterMetricFamily
         for family, name, description, value in (
             (gauge, "clients", "Connected clients", counts.client_count),
@@ -25,6 +31,7 @@ class GatewayMetrics(Collector):
             (gauge, "tenants", "Tenants that the gateway follows", len(routes)),
             (gauge, "paused_tenants", "Tenants in a cutover", sum(r.is_paused for r in routes)),
             (gauge, "servers", "Servers that the gateway follows", len(self._control.watches)),
+            (gauge, "draining_processes", "Replaced processes with clients", draining_count),
             (counter, "logins", "Admitted logins", counts.login_count),
             (counter, "failed_logins", "Logins that failed", counts.failed_login_count),
             (counter, "opened_backends", "Logins to servers", counts.opened_backend_count),

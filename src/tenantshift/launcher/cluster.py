@@ -11,14 +11,17 @@ from typing import TypeVar
 import msgspec
 import psutil
 
+from tenantshift.gateway.handover import has_handover_socket
 from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.launcher.fleet_file import check_durability
 from tenantshift.launcher.layout import Deployment, Layout, ProcessSpec
 from tenantshift.launcher.process_specs import build_process_specs
 from tenantshift.launcher.processes import (
+    POLL_INTERVAL_SECONDS,
     describe_exit,
     find_processes,
     is_process_running,
+    is_replaced,
     start_process,
 )
 from tenantshift.launcher.registration import (
@@ -115,6 +118,24 @@ class Cluster:
                 started_names.append(record.name)
         self.save_files()
         return started_names
+
+    def replace_gateway(self, name: str) -> bool:
+        """Start a process that takes over the ports of a healthy gateway, which keeps its clients.
+
+        Return False if `name` is no such gateway, and so must be stopped first.
+        """
+        (record,) = (item for item in self.file.processes if item.name == name)
+        if record.role != ProcessRole.GATEWAY or self._check_process(record):
+            return False
+        old = find_processes(self._state).get(name)
+        if old is None or not has_handover_socket(Path(record.data_dir)):
+            return False
+        self._start_process(record)
+        while is_process_running(old) and not is_replaced(self._state, name, old):
+            if not is_process_running(self._processes[name]):
+                raise RefusedError(f"{describe_exit(record)}. Its former process still serves")
+            time.sleep(POLL_INTERVAL_SECONDS)
+        return True
 
     def _start_process(self, record: ProcessRecord) -> None:
         directory = Path(self._deployment.working_directory)

@@ -130,6 +130,9 @@ class GatewayConfig(Section, frozen=True, kw_only=True):
     stall_timeout_s: Annotated[
         Seconds, describe_key("Maximum stall of a client during its login, or within a message.")
     ] = _GATEWAY_LIMITS.stall_timeout_s
+    drain_timeout_s: Annotated[
+        Seconds, describe_key("After `restart`, the former process keeps its clients this long.")
+    ] = _GATEWAY_LIMITS.drain_timeout_s
     server_tls_sslmode: Annotated[
         SslMode | None,
         describe_key("As libpq's `sslmode`. Default: `require` with TLS, and `prefer` without."),

@@ -13,7 +13,8 @@ from typing import BinaryIO
 
 import psutil
 
-from tenantshift.launcher.state import ProcessRecord, StateDirectory
+from tenantshift.gateway.draining import list_draining_processes
+from tenantshift.launcher.state import ProcessRecord, ProcessRole, StateDirectory
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.runtime.data_directory import create_directory
 from tenantshift.runtime.process_table import (
@@ -34,11 +35,17 @@ def find_processes(state: StateDirectory) -> dict[str, psutil.Process]:
 
     A process is recognized by its flags, not by a stored PID: somebody else may have restarted
     it, and a PID can be reused. Of two with one name, the newer only waits for the other's lock.
+    A gateway that has been replaced is omitted.
     """
     processes: dict[str, psutil.Process] = {}
     for name, process in _list_named_processes(state):
-        processes.setdefault(name, process)
+        if not (name.startswith(ProcessRole.GATEWAY) and is_replaced(state, name, process)):
+            processes.setdefault(name, process)
     return processes
+
+
+def is_replaced(state: StateDirectory, name: str, gateway: psutil.Process) -> bool:
+    return gateway.pid in list_draining_processes(state.data_directory / name)
 
 
 def stop_named_processes(

@@ -48,10 +48,12 @@ class AnnounceGateway(Request[bool], frozen=True):
     problems: list[Problem]
     peers_digest: bytes
     peers: tuple[GatewayAddress, ...] | None  # all gateways of the region, the sender included
+    first_seen_times: tuple[float, ...] = ()
+    """With `peers`: the wall time at which the sender first had each of them in its list."""
 
 
 class ListGateways(Request[list[GatewayAddress]], frozen=True):
-    """The running gateways in the URL of `tenant`. With None: all of the region, running or not."""
+    """The running gateways that the URL of `tenant` may have. With None: all of the region."""
 
     tenant: str | None
 
@@ -96,6 +98,7 @@ class WatchCopies(ServerRequest[WatchReply], frozen=True):
     """Tells an agent which of its copies `gateway` serves, so that their cutovers pause it."""
 
     gateway: GatewayAddress
+    process_id: int
     epochs: dict[str, int]  # by tenant
 
 
@@ -217,6 +220,12 @@ class CloseCopy(Request[None], frozen=True):
     """Agent to gateway: reply once the gateway has no connection to `copy`."""
 
     copy: CopyId
+
+
+class CancelStatement(Request[None], frozen=True):
+    """A gateway to the process that it has replaced: a client's cancel request had this key."""
+
+    key: bytes
 
 
 class ProbeServer(Request[bool], frozen=True):

@@ -148,6 +148,7 @@ class ConnectionDetails(Struct, frozen=True):
     owner: str
     pool_mode: str
     origin: DatabaseOrigin | None = None
+    tenant_id: str = ""  # as in `CopyEntry`
 
 
 class GetConnectionDetails(ServerRequest[dict[str, ConnectionDetails]], frozen=True):

@@ -1,8 +1,11 @@
 """Which gateways an orchestrator lists, reports and puts in a tenant's URL."""
 
 import asyncio
+import math
 from collections import Counter
+from random import Random
 
+from tenantshift.catalog.keys import generate_id, parse_id_time
 from tenantshift.orchestrator.core import gateway_registry
 from tenantshift.protocol.gateways import AnnounceGateway, GatewayAddress
 
@@ -34,3 +37,20 @@ def test_urls_spread_the_tenants_and_have_a_fallback_on_another_host():
     assert all(first.sql[0] != fallback.sql[0] for first, fallback in urls)
     assert min(Counter(first for first, _ in urls)[gateway] for gateway in gateways) > 200
     assert gateway_registry.choose_url_gateways(gateways[::-1], "t0") == urls[0]
+
+
+async def test_added_gateway_is_only_in_the_urls_of_later_tenants():
+    registry = gateway_registry.GatewayRegistry()
+    first, second, added = (GatewayAddress(f"{host}:1", f"{host}:2") for host in "abc")
+    for sender, times in ((added, (900, 900, 900)), (first, (100, 100)), (second, (130, 130, 950))):
+        peers = (first, second, added)[: len(times)]
+        registry.add_announcement(AnnounceGateway(sender, [], sender.sql.encode(), peers, times))
+    assert registry.list_url_candidates() == {
+        -math.inf: [first, second],
+        900 + gateway_registry.JOIN_DELAY_SECONDS: [first, second, added],
+    }
+
+
+def test_tenant_id_has_its_creation_time():
+    assert parse_id_time(generate_id("creation", 1_800_000_000.25, Random(0))) == 1_800_000_000.25
+    assert parse_id_time("") == 0

@@ -273,7 +273,7 @@ def _restart_processes(
         cluster.is_changing_addresses = is_changing_addresses
         session.print_note(f"Restarting {format_names(names)}")
         for name in find_processes(session.state):
-            if name in names:
+            if name in names and not cluster.replace_gateway(name):
                 cluster.check_redundancy(name)
                 (record,) = (item for item in cluster.file.processes if item.name == name)
                 shutdown_seconds = asyncio.run(plan_instance_restart(session.state, record))

@@ -22,17 +22,20 @@ class Announcer:
         network: Network,
         gateway: GatewayAddress,
         peers: tuple[GatewayAddress, ...],
+        first_seen_times: tuple[float, ...],
         list_problems: Callable[[], list[Problem]],
     ) -> None:
         self._network = network
         self._gateway = gateway
         self._peers = peers
-        self._digest = xxhash.xxh3_128_digest(msgspec.msgpack.encode(peers))
+        self._first_seen_times = first_seen_times
+        self._digest = xxhash.xxh3_128_digest(msgspec.msgpack.encode((peers, first_seen_times)))
         self._list_problems = list_problems
 
     async def announce_gateway(self, address: str) -> None:
         with contextlib.suppress(TenantshiftError):
-            for peers in (None, self._peers):
-                request = AnnounceGateway(self._gateway, self._list_problems(), self._digest, peers)
+            for peers, times in ((None, ()), (self._peers, self._first_seen_times)):
+                problems = self._list_problems()
+                request = AnnounceGateway(self._gateway, problems, self._digest, peers, times)
                 if await self._network.call(address, request, ANNOUNCEMENT_INTERVAL_SECONDS):
                     return

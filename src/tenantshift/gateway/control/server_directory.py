@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from pathlib import Path
 
 import msgspec
@@ -28,6 +29,8 @@ class _StoredServers(Struct):
     endpoints: dict[str, ServerEndpoint] = {}
     primary_orders: dict[str, tuple[int, int, int]] = {}
     """By server: its incarnation, and the greatest `PrimaryIdentity.order` seen in it."""
+    gateway_times: dict[str, float] = {}
+    """By SQL address: when this gateway first had that one in its list."""
     format_version: int = FORMAT_VERSION
 
 
@@ -45,7 +48,8 @@ class ServerDirectory:
             pass
         except (OSError, InvalidRequestError) as error:
             logger.warning("servers_not_loaded", error=str(error))
-        self._stored_contents = self._digest = b""
+        self._digest = b""
+        self._change_count = self._stored_change_count = 0
         self._search_slots = asyncio.Semaphore(MAX_CONCURRENT_SEARCHES)
 
     def get_current_endpoint(self, known: ServerEndpoint) -> ServerEndpoint:
@@ -59,6 +63,13 @@ class ServerDirectory:
 
     def set_primary_order(self, endpoint: ServerEndpoint, order: tuple[int, int]) -> None:
         self._servers.primary_orders[endpoint.name] = endpoint.incarnation, *order
+        self._change_count += 1
+
+    def record_gateways(self, addresses: list[str]) -> tuple[float, ...]:
+        """Return the wall time at which each of `addresses` was first recorded."""
+        now, times = time.time(), self._servers.gateway_times
+        self._change_count += 1
+        return tuple(times.setdefault(address, now) for address in addresses)
 
     async def refresh_servers(self) -> None:
         with contextlib.suppress(TenantshiftError):
@@ -66,11 +77,12 @@ class ServerDirectory:
             if reply := await self._orchestrators.call(request, REQUEST_TIMEOUT_SECONDS):
                 self._servers.endpoints = {endpoint.name: endpoint for endpoint in reply.endpoints}
                 self._digest = reply.digest
+                self._change_count += 1
 
     async def store_servers(self) -> None:
-        if self._stored_contents != (contents := msgspec.json.encode(self._servers)):
-            await asyncio.to_thread(replace_file, self._path, contents)
-            self._stored_contents = contents
+        if self._stored_change_count != (change_count := self._change_count):
+            await asyncio.to_thread(replace_file, self._path, msgspec.json.encode(self._servers))
+            self._stored_change_count = change_count
 
     async def search_servers(self, tenant: str) -> Redirect:
         """Ask every agent for the tenant's active copy. Raises `UnavailableError` without one."""

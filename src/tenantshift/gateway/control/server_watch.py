@@ -10,7 +10,7 @@ from typing import Protocol
 from tenantshift.concurrency.periodic import PeriodicTask, run_periodic_tasks
 from tenantshift.concurrency.supervision import TaskSupervisor
 from tenantshift.gateway.control.leases import PrimaryLease
-from tenantshift.gateway.control.quotas import QuotaRenewer
+from tenantshift.gateway.control.quotas import PROCESS_ID, QuotaRenewer
 from tenantshift.gateway.control.reachability import RETRY_INTERVAL_SECONDS, ReachabilityProbe
 from tenantshift.gateway.control.server_directory import ServerDirectory
 from tenantshift.protocol.errors import (
@@ -186,7 +186,11 @@ class ServerWatch:
         endpoint = self.located_endpoint
         epochs = {name: tenant.epoch for name, tenant in self.tenants.items()}
         return WatchCopies(
-            self._context.gateway, epochs, server=endpoint.name, incarnation=endpoint.incarnation
+            self._context.gateway,
+            PROCESS_ID,
+            epochs,
+            server=endpoint.name,
+            incarnation=endpoint.incarnation,
         )
 
     async def _start_polls(self) -> None:

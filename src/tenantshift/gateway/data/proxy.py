@@ -3,8 +3,9 @@
 import asyncio
 import dataclasses
 import secrets
+import socket
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection, Sequence
 
 import structlog
 
@@ -27,7 +28,7 @@ from tenantshift.gateway.interface import (
     get_boot_time,
 )
 from tenantshift.protocol.errors import TenantNotFoundError
-from tenantshift.protocol.gateways import ThrottleWrites
+from tenantshift.protocol.gateways import CancelStatement, ThrottleWrites
 from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 
@@ -51,23 +52,42 @@ class Proxy:
         self._tenants: dict[str, Tenant] = {}
         self._sessions: set[Session] = set()
         self._sessions_by_key: dict[bytes, Session] = {}
-        self._listener: asyncio.Server | None = None
+        self._servers: list[asyncio.Server] = []
+        self.forward_cancel_request: Callable[[bytes], Awaitable[None]] | None = None
+        """Receives the keys that no session of this process has."""
 
-    async def start_listening(self, host: str, port: int) -> int:
+    async def start_listening(
+        self, host: str, port: int, listeners: Sequence[socket.socket] = ()
+    ) -> int:
+        """Accept clients on `listeners`, or else bind the address. Return the port."""
+
         def create_session() -> Session:
             callbacks = self._accept_session, self._remove_session, self._register_cancel_key
             return Session(self._context, *callbacks)
 
-        loop = asyncio.get_running_loop()
-        self._listener = await loop.create_server(
-            create_session, host, port, backlog=LISTEN_BACKLOG
-        )
+        create_server = asyncio.get_running_loop().create_server
+        self._servers = [
+            await create_server(create_session, sock=listener, backlog=LISTEN_BACKLOG)
+            for listener in listeners
+        ] or [await create_server(create_session, host, port, backlog=LISTEN_BACKLOG)]
         self._context.start_task(self._sweep_periodically())
-        return int(self._listener.sockets[0].getsockname()[1])
+        return int(self._servers[0].sockets[0].getsockname()[1])
+
+    def detach_listeners(self) -> list[socket.socket]:
+        """Stop accepting clients, and return the sockets, on which new clients still queue."""
+        servers, self._servers = self._servers, []
+        listeners = [item.dup() for server in servers for item in server.sockets]
+        for server in servers:
+            server.close()
+        return listeners
+
+    def count_clients(self) -> int:
+        return len(self._sessions)
 
     async def stop_serving(self, drain_timeout_seconds: float) -> None:
-        if self._listener:
-            self._listener.close()
+        """Stop listening, let open transactions end, and close every connection."""
+        for server in self._servers:
+            server.close()
         deadline = get_boot_time() + drain_timeout_seconds
         while self._sessions:
             for tenant in self._tenants.values():
@@ -181,7 +201,7 @@ class Proxy:
             if isinstance(request, Startup):
                 session.start_relaying(await self._authenticate_session(session, request))
             else:
-                self._handle_cancel_request(request)
+                await self._handle_cancel_request(request)
                 session.close()
         except FatalError as error:
             logger.info("login_failed", sqlstate=str(error.sqlstate), error=str(error))
@@ -195,7 +215,13 @@ class Proxy:
             session.close()
             raise
 
-    def _handle_cancel_request(self, request: CancelRequest) -> None:
+    async def _handle_cancel_request(self, request: CancelRequest) -> None:
+        if request.key in self._sessions_by_key:
+            await self.cancel_statement(CancelStatement(request.key))
+        elif self.forward_cancel_request:
+            await self.forward_cancel_request(request.key)
+
+    async def cancel_statement(self, request: CancelStatement) -> None:
         if session := self._sessions_by_key.get(request.key):
             cancel_statement(session)
 

@@ -1,6 +1,7 @@
 """The latest announcement of each of the region's gateways. They are kept only in memory."""
 
 import asyncio
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -12,6 +13,8 @@ from tenantshift.protocol.problems import Problem
 
 ANNOUNCEMENT_TIMEOUT_SECONDS = 3.0
 URL_GATEWAY_COUNT = 2
+JOIN_DELAY_SECONDS = 60.0
+"""A new gateway is in the URLs of tenants that are this much younger. It covers clock skew."""
 
 
 def choose_url_gateways(gateways: Sequence[GatewayAddress], tenant: str) -> list[GatewayAddress]:
@@ -42,6 +45,7 @@ class GatewayRegistry:
         self._get_time = asyncio.get_running_loop().time
         self._announcements: dict[GatewayAddress, _Announcement] = {}
         self._peer_lists: dict[bytes, _PeerList] = {}  # by digest
+        self._first_seen_times: dict[str, float] = {}  # by SQL address; the earliest report
         self._first_request_time: float | None = None
 
     def add_announcement(self, request: AnnounceGateway) -> bool:
@@ -52,6 +56,8 @@ class GatewayRegistry:
         known = self._peer_lists.get(request.peers_digest)
         if not (peers := known.gateways if known else request.peers):
             return False
+        for peer, time in zip(peers, request.first_seen_times, strict=False):
+            self._first_seen_times[peer.sql] = min(time, self._first_seen_times.get(peer.sql, time))
         self._peer_lists = {
             d: item for d, item in self._peer_lists.items() if item.expires_at > now
         }
@@ -70,6 +76,18 @@ class GatewayRegistry:
     def list_gateways(self) -> list[GatewayAddress]:
         """Return the gateways, running or not. One is removed once no running gateway lists it."""
         return list(dict.fromkeys(g for item in self._peer_lists.values() for g in item.gateways))
+
+    def list_url_candidates(self) -> dict[float, list[GatewayAddress]]:
+        """Return the gateways for the URLs of the tenants created from each wall time on.
+
+        A tenant's URL ignores later gateways, so adding one changes none. The keys ascend.
+        """
+        times = {g: self._first_seen_times.get(g.sql, 0.0) for g in self.list_gateways()}
+        candidates = {}
+        for index, time in enumerate(sorted(set(times.values()))):
+            start_time = time + JOIN_DELAY_SECONDS if index else -math.inf
+            candidates[start_time] = [gateway for gateway in times if times[gateway] <= time]
+        return candidates
 
     def is_running(self, gateway: GatewayAddress) -> bool:
         announcement = self._announcements.get(gateway)

@@ -11,6 +11,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
+from tenantshift.catalog.keys import parse_id_time
 from tenantshift.catalog.records import Placement, ServerRecord
 from tenantshift.concurrency.tasks import gather_all, map_concurrently
 from tenantshift.orchestrator.core.command_sender import get_recipient
@@ -57,12 +58,12 @@ class GatewayMonitor:
         return self._registry.add_announcement(request)
 
     async def _list_gateways(self, request: ListGateways) -> list[GatewayAddress]:
-        gateways = self._registry.list_gateways()
-        if request.tenant is None:
-            return gateways
-        return list(
-            filter(self._registry.is_running, choose_url_gateways(gateways, request.tenant))
-        )
+        registry, tenant = self._registry, request.tenant
+        if tenant is None:
+            return registry.list_gateways()
+        candidates = registry.list_url_candidates().values()
+        chosen = (item for group in candidates for item in choose_url_gateways(group, tenant))
+        return list(filter(registry.is_running, dict.fromkeys(chosen)))
 
     async def _list_servers(self, request: ListPostgresServers) -> ServerList | None:
         """An empty list is not sent, so a lost catalog does not erase the gateways' copies."""
@@ -82,11 +83,13 @@ async def add_connection_urls(core: OrchestratorCore, views: list[TenantView]) -
     for view in views:
         if core.fleet.has_gateways(view.server):
             copies[view.server].append(CopyId(view.name, view.epoch))
-    if not copies or not (gateways := await _wait_for_gateways(core)):
+    if not copies or not await _wait_for_gateways(core):
         return views
-    urls = {}
+    urls, candidates = {}, core.fleet.heartbeats.gateways.list_url_candidates()
     for replies in await gather_all(_fetch_details(core, *item) for item in copies.items()):
         for tenant, details in replies.items():
+            created_at = parse_id_time(details.tenant_id)
+            gateways = candidates[max(time for time in candidates if time <= created_at)]
             addresses = [gateway.sql for gateway in choose_url_gateways(gateways, tenant)]
             urls[tenant] = {
                 "connection_url": postgres.format_connection_url(details.owner, addresses, tenant),

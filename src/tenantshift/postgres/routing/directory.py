@@ -134,8 +134,10 @@ class Directory:
                 database.owner,
                 self._pool_modes.parse_mode(database.stored_pool_mode),
                 self._names.get_entry(copy).decode_origin(),
+                entry.tenant_id,
             )
             for copy, database in databases.items()
+            if (entry := self._ledger.state.copies.get(copy))
         }
 
     async def get_lease_database(self, request: GetLeaseDatabase) -> str | None:

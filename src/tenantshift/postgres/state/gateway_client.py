@@ -49,12 +49,14 @@ MAX_WAIT_SECONDS = 30.0
 @dataclass
 class _GatewayRecord:
     seen_at: float = -math.inf
-    watched_epochs: dict[str, int] = field(default_factory=dict)
+    watches: dict[int, tuple[float, dict[str, int]]] = field(default_factory=dict)
+    """By process, of which a restart leaves several: the time and epochs of its last request."""
     located_at: dict[CopyId, float] = field(default_factory=dict)
     """The recent `LocateTenant` requests. A `WatchCopies` that was sent earlier lacks them."""
 
     def has_copy(self, copy: CopyId) -> bool:
-        return self.watched_epochs.get(copy.tenant) == copy.epoch or copy in self.located_at
+        watched_epochs = (epochs.get(copy.tenant) for _, epochs in self.watches.values())
+        return copy.epoch in watched_epochs or copy in self.located_at
 
 
 class GatewayClient:
@@ -68,7 +70,9 @@ class GatewayClient:
 
     def record_watch(self, request: WatchCopies) -> None:
         record = self._update_record(request.gateway)
-        record.watched_epochs, oldest_time = request.epochs, record.seen_at - SILENCE_SECONDS
+        oldest_time = record.seen_at - SILENCE_SECONDS
+        record.watches[request.process_id] = record.seen_at, request.epochs
+        record.watches = {p: item for p, item in record.watches.items() if item[0] > oldest_time}
         record.located_at = {c: time for c, time in record.located_at.items() if time > oldest_time}
 
     def record_location(self, gateway: GatewayAddress, copy: CopyId) -> None:
