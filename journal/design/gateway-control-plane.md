@@ -88,8 +88,7 @@ leader election would be an open transaction forever.
 Any gateway serves any tenant, so the upgrade only has to keep the hosts and ports: it renames the PgBouncers' entries in
 `deployment.json`. A URL lists two gateways by rendezvous hashing. A tenant's clients then prefer one process, which matters
 because backends are shared only within it: in a simulation with 400 active tenants and 8 processes, 33% of the transactions needed a
-new backend with random gateways, and 1% with one for each tenant. Adding a gateway changes some printed URLs, although the earlier
-ones keep working. Only an assignment in the catalog would keep them.
+new backend with random gateways, and 1% with one for each tenant. A later entry makes the URLs [independent of new gateways](gateway-restarts.md#adding-a-gateway).
 
 ## Stale reads that no gateway can prevent
 

@@ -24,6 +24,7 @@ class GatewayMetrics(Collector):
         counts, routes = self._data_plane.get_statistics(), self._control.routes.values()
         self._predecessors.refresh_addresses()
         draining_count = len(self._predecessors.addresses)
+        slowdowns = counts.write_slowdowns.values()
         gauge, counter = GaugeMetricFamily, CounterMetricFamily
         for family, name, description, value in (
             (gauge, "clients", "Connected clients", counts.client_count),
@@ -32,6 +33,8 @@ class GatewayMetrics(Collector):
             (gauge, "paused_tenants", "Tenants in a cutover", sum(r.is_paused for r in routes)),
             (gauge, "servers", "Servers that the gateway follows", len(self._control.watches)),
             (gauge, "draining_processes", "Replaced processes with clients", draining_count),
+            (gauge, "throttled_tenants", "Tenants whose writes are slowed", len(slowdowns)),
+            (gauge, "max_write_slowdown", "The greatest factor", max(slowdowns, default=1)),
             (counter, "logins", "Admitted logins", counts.login_count),
             (counter, "failed_logins", "Logins that failed", counts.failed_login_count),
             (counter, "opened_backends", "Logins to servers", counts.opened_backend_count),
@@ -54,7 +57,3 @@ class GatewayMetrics(Collector):
             for server, count in by_server.items():
                 metric.add_metric([server], count)
             yield metric
-        metric = gauge(_PREFIX + "write_slowdown", "Factor of a throttle", labels=["tenant"])
-        for tenant, slowdown in counts.write_slowdowns.items():
-            metric.add_metric([tenant], slowdown)
-        yield metric
