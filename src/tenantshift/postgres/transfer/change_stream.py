@@ -7,16 +7,22 @@ from collections import deque
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from tenantshift.concurrency.tasks import cancel_tasks, discard_future
 from tenantshift.postgres.schema.tables import SqlTable
 from tenantshift.postgres.sql.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.sql.server import POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.sql.session import SqlError, SqlSession
+from tenantshift.postgres.transfer.change_parser import ChangeParser
 from tenantshift.postgres.transfer.changes import ChangeSet
 from tenantshift.protocol.errors import RefusedError, TransferInterruptedError
 
 BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 SLOT_PREFIX = "tenantshift_"
 MAX_SLOT_ATTEMPTS = 3
+LARGE_TRANSACTION_ROW_COUNT = 100_000
+READ_AHEAD_INTERVAL_SECONDS = 0.02
+MIN_BUSY_MESSAGE_COUNT = 100
+"""After fewer messages, reading ahead sleeps instead of waking up for each transaction."""
 
 _LOCK_TIMEOUT_SQLSTATE = "55P03"
 _NO_FREE_SLOT_SQLSTATE = "53400"
@@ -50,14 +56,16 @@ SELECT true FROM (
 ) versions WHERE age(xmin) BETWEEN 1 AND age(xid '{}') LIMIT 1
 """
 _FLUSH_QUERY = """
-SELECT pg_current_xact_id()::text::int8 FROM set_config('synchronous_commit', 'local', true),
+SELECT true FROM set_config('synchronous_commit', 'local', true),
     pg_logical_emit_message(true, 'tenantshift', '')
 """
 _STATUS_QUERY = """
 SELECT current_setting('synchronous_standby_names'),
     pg_snapshot_xmin(pg_current_snapshot())::text::int8
 """
+_LATER_XID_QUERY = "SELECT pg_current_xact_id()::text::int8"
 _WAL_DATA_HEADER = struct.Struct("!cQQQ")
+_MESSAGE_POSITION = struct.Struct("!xQ")  # also of a keepalive
 _STATUS_UPDATE = struct.Struct("!cQQQQ?")
 _OLDEST_WRITER_QUERY = """
 SELECT description FROM (
@@ -97,13 +105,17 @@ class ChangeStream:
         self.is_started = False
         self.obstacle = ""
         """Why the last attempt to start failed."""
+        self.change_count = 0
+        """An estimate of the number of written rows that the stream has delivered."""
         self._schema_versions: set[tuple[str, str]] = set()
-        self._consumed_lsn = 0
+        self._consumed_lsn = self._recorded_lsn = 0
         self._unconfirmed: deque[tuple[int, int]] = deque()
         """Consumed positions, each with a transaction ID above those of all earlier commits."""
         self._barrier = ""
-        self._messages: deque[memoryview] = deque()
-        self._awaited_xids: list[int] = []
+        self._messages: list[memoryview] = []
+        self._reading_ahead: asyncio.Task[None] | None = None
+        self._destination: ChangeSet | None = None  # of the transaction that is being read
+        self._awaited_xids: deque[int] = deque()
         """Transactions that the stream will not deliver again. The next snapshot includes them."""
         self._deferred_changes: ChangeSet | None = None
         self._snapshot = self._previous_snapshot = TransactionSnapshot(0, frozenset())
@@ -140,7 +152,9 @@ class ChangeStream:
         )
         # A commit that precedes the slot stays invisible while it waits for a standby.
         database = self._walsender.info.dbname
-        self._awaited_xids = await self._server.fetch_column(_OWN_WRITERS_QUERY, database, database)
+        self._awaited_xids += await self._server.fetch_column(
+            _OWN_WRITERS_QUERY, database, database
+        )
         self.is_started = True
 
     async def _create_slot(self) -> bool:
@@ -172,6 +186,7 @@ class ChangeStream:
 
         Return the text value of `query`, which shares the round trip.
         """
+        await self._stop_reading_ahead()
         while True:
             # This message follows the commit of every transaction in the snapshot.
             self._barrier = secrets.token_hex(16)
@@ -190,42 +205,75 @@ class ChangeStream:
     async def read_changes(self, tables: Mapping[str, SqlTable]) -> ChangeSet:
         """Return exactly the changes that the current snapshot adds to the previous one."""
         # Only flushed WAL is decoded, and the snapshot's transaction does not commit yet.
-        (later_xid,) = await self._server.fetch_column(_FLUSH_QUERY)
-        barrier = self._barrier
+        await self._server.fetch_column(_FLUSH_QUERY)
         changes = self._deferred_changes or ChangeSet(tables)
         self._deferred_changes = ChangeSet(tables)
-        destination: ChangeSet | None = None
-        encoding = self._walsender.info.encoding
-        while True:
-            message = await self._read_message()
-            line = bytes(message[_WAL_DATA_HEADER.size :])
+        parser = ChangeParser(tables, self._walsender.info.encoding)
+        while not self._parse_messages(parser, changes):
+            await self._receive_messages()
+        self.read_ahead(tables)
+        return changes
+
+    def read_ahead(self, tables: Mapping[str, SqlTable]) -> None:
+        """Collect the next round's changes until its `begin_snapshot`, which also releases WAL.
+
+        Nothing that the current snapshot includes may still be needed.
+        """
+
+        async def read_messages() -> None:
+            parser = ChangeParser(tables, self._walsender.info.encoding)
+            while True:
+                if len(self._messages) < MIN_BUSY_MESSAGE_COUNT:
+                    await asyncio.sleep(READ_AHEAD_INTERVAL_SECONDS)
+                self._parse_messages(parser, None)
+                await self._receive_messages()
+
+        self._deferred_changes = self._deferred_changes or ChangeSet(tables)
+        self._reading_ahead = asyncio.create_task(read_messages())
+        self._reading_ahead.add_done_callback(discard_future)
+
+    async def _stop_reading_ahead(self) -> None:
+        if task := self._reading_ahead:
+            await cancel_tasks(task)
+            self._reading_ahead = None
+            if not task.cancelled():
+                task.result()
+
+    def _parse_messages(self, parser: ChangeParser, changes: ChangeSet | None) -> bool:
+        """Consume the received messages. Return True at the barrier that ends `changes`."""
+        messages, self._messages = self._messages, []
+        for index, message in enumerate(messages):
+            line = message[_WAL_DATA_HEADER.size :].tobytes()  # A keepalive is shorter.
+            if line.startswith(b"table "):
+                if self._destination:
+                    self.change_count += 1
+                    parser.add_change(self._destination, line)
+                continue
+            self._consumed_lsn = max(self._consumed_lsn, *_MESSAGE_POSITION.unpack_from(message))
             if line.startswith(b"BEGIN "):
-                destination = self._select_destination(int(line.removeprefix(b"BEGIN ")), changes)
+                xid = int(line.removeprefix(b"BEGIN "))
+                self._destination = self._select_destination(xid, changes)
             elif line.startswith(_STREAMED_COMMIT):
                 xid = int(line.removeprefix(_STREAMED_COMMIT))
                 if destination := self._select_destination(xid, changes):
+                    self.change_count += LARGE_TRANSACTION_ROW_COUNT
                     destination.invalidate_streamed_tables()
-            elif line.startswith(b"message:") and line.endswith(barrier.encode()):
-                self._consumed_lsn = _WAL_DATA_HEADER.unpack_from(message)[1]
-                self._unconfirmed.append((self._consumed_lsn, later_xid))
-                return changes
-            elif destination:
-                destination.add_decoded_change(line, encoding)
+            elif changes and line.startswith(b"message:") and line.endswith(self._barrier.encode()):
+                self._messages = messages[index + 1 :]
+                return True
+        return False
 
-    def _select_destination(self, xid: int, changes: ChangeSet) -> ChangeSet | None:
+    def _select_destination(self, xid: int, changes: ChangeSet | None) -> ChangeSet | None:
         """Return the set for a committed transaction, or None if an earlier round has copied it."""
         if not self._snapshot.includes(xid):
             self._awaited_xids.append(xid)
             return self._deferred_changes
         return None if self._previous_snapshot.includes(xid) else changes
 
-    async def _read_message(self) -> memoryview:
-        while not self._messages:
-            messages = await self._walsender.read_copy_messages()
-            if not messages:
-                raise TransferInterruptedError("the source ended the change stream")
-            self._messages.extend(message for message in messages if message[0] == ord("w"))
-        return self._messages.popleft()
+    async def _receive_messages(self) -> None:
+        self._messages = await self._walsender.read_copy_messages()
+        if not self._messages:
+            raise TransferInterruptedError("the source ended the change stream")
 
     async def send_status(self) -> None:
         """Release the consumed WAL. Without these calls, `wal_sender_timeout` drops the slot.
@@ -238,6 +286,13 @@ class ChangeStream:
             return
         ((standby_names, oldest_xid),) = await self._server.fetch_rows(_STATUS_QUERY)
         lsn, ended_lsn = self._consumed_lsn, 0
+        if "*" in standby_names and lsn > self._recorded_lsn:
+            (later_xid,) = await self._server.fetch_column(_LATER_XID_QUERY)
+            self._unconfirmed.append((lsn, later_xid))
+            self._recorded_lsn = lsn
+        ended = TransactionSnapshot(oldest_xid, frozenset())
+        while self._awaited_xids and ended.includes(self._awaited_xids[0]):
+            self._awaited_xids.popleft()
         while self._unconfirmed and self._unconfirmed[0][1] < oldest_xid:
             ended_lsn, _ = self._unconfirmed.popleft()
         flush_lsns = (ended_lsn, 0) if "*" in standby_names else (lsn,)

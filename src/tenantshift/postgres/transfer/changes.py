@@ -1,26 +1,39 @@
-"""The rows that differ between two snapshots, and their parser for the `test_decoding` plugin."""
+"""The rows that differ between two snapshots."""
 
 import enum
-import re
+import itertools
 import sqlite3
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from tenantshift.postgres.schema.tables import Column, KeyColumn, SqlTable
+from tenantshift.postgres.schema.tables import SqlTable
 
 MAX_BATCH_ROWS = 5000
 MAX_BATCH_BYTES = 4 << 20
-
-_IDENTIFIER = rb'(?:"[^"]*")+|[^\s".,:\[]+'
-_CHANGE = re.compile(rb"table ((?:%s)\.(?:%s)): (INSERT|UPDATE|DELETE):" % (2 * (_IDENTIFIER,)))
-_FIELD = re.compile(
-    rb"""(?: (old-key|new-tuple):)? (%s)\[(?:"[^"]*"|[^"])*?\]:B?((?:'[^']*')+|\S+)""" % _IDENTIFIER
-)
-_UNCHANGED_VALUE = b"unchanged-toast-datum"
+MAX_MEMORY_BYTES = 96 << 20
+"""A larger set of changes moves to a temporary file."""
+ENTRY_BYTES = 100  # of memory, besides the text
 
 _SCHEMA = """
-CREATE TABLE old_rows (table_name, key, UNIQUE (table_name, key));
-CREATE TABLE new_rows (table_name, key, locator, UNIQUE (table_name, key));
+PRAGMA cache_size = -32768;
+CREATE TABLE keyed_rows (table_name, key, is_old, locator, PRIMARY KEY (table_name, key))
+    WITHOUT ROWID;
+CREATE TABLE keyless_rows (table_name, locator);
+CREATE INDEX keyless_rows_index ON keyless_rows (table_name);
+"""
+_INSERTION = "INSERT INTO keyed_rows VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET "
+# Each statement skips a row that contradicts the spool. The stream's changes have an order: they
+# can remove a row that earlier ones have added.
+_STREAM_MERGE = f"""{_INSERTION} locator = excluded.locator
+WHERE excluded.is_old = (locator IS NOT NULL)"""
+_SCAN_MERGE = f"""{_INSERTION}
+    is_old = is_old OR excluded.is_old, locator = coalesce(locator, excluded.locator)
+WHERE NOT (is_old AND excluded.is_old) AND (locator IS NULL OR excluded.locator IS NULL)"""
+_OLD_KEYS_QUERY = "SELECT key FROM keyed_rows WHERE table_name = ? AND is_old"
+_NEW_ROWS_QUERY = """
+SELECT key, locator FROM keyed_rows WHERE table_name = ?1 AND locator IS NOT NULL
+UNION ALL SELECT NULL, locator FROM keyless_rows WHERE table_name = ?1
 """
 
 
@@ -44,30 +57,30 @@ def open_spool() -> sqlite3.Connection:
     return connection
 
 
-def _parse_tuples(line: bytes, position: int) -> list[dict[bytes, bytes]]:
-    """Return the SQL literals by quoted name: of the old row if there is one, then of the new."""
-    tuples: list[dict[bytes, bytes]] = []
-    while match := _FIELD.match(line, position):
-        marker, name, value = match.groups()
-        name = name if name[:1] == b'"' else b'"%s"' % name
-        if marker or not tuples:
-            tuples.append(dict(tuples[0]) if tuples else {})
-        if value != _UNCHANGED_VALUE:
-            tuples[-1][name] = value if value[:1] == b"'" or value == b"null" else b"'%s'" % value
-        position = match.end()
-    return tuples if position == len(line) else []
-
-
-def _divide_into_batches(rows: Iterable[Sequence[bytes]]) -> Iterator[list[Sequence[bytes]]]:
+def _divide_into_batches(rows: Iterable[Sequence[bytes]]) -> Iterator[list[list[bytes]]]:
+    """Yield the columns of each batch."""
     batch, size_bytes = [], 0
     for row in rows:
         batch.append(row)
         size_bytes += len(row[-1])
         if len(batch) >= MAX_BATCH_ROWS or size_bytes >= MAX_BATCH_BYTES:
-            yield batch
+            yield list(map(list, zip(*batch, strict=True)))
             batch, size_bytes = [], 0
     if batch:
-        yield batch
+        yield list(map(list, zip(*batch, strict=True)))
+
+
+class _RecentRows:
+    """The rows of one table that are not in the spool."""
+
+    def __init__(self) -> None:
+        self.old_keys: dict[bytes, None] = {}  # an ordered set
+        self.locators: dict[bytes, bytes] = {}  # of the new rows, by key
+        self.keyless_locators: list[bytes] = []
+
+    def clear(self) -> None:
+        for items in (self.old_keys, self.locators, self.keyless_locators):
+            items.clear()
 
 
 class ChangeSet:
@@ -79,8 +92,9 @@ class ChangeSet:
 
     def __init__(self, tables: Mapping[str, SqlTable]) -> None:
         self._tables = tables
-        self._spool = open_spool()
-        self._spool.executescript(_SCHEMA)
+        self._recent = defaultdict[str, _RecentRows](_RecentRows)
+        self._recent_bytes = 0
+        self._spool: sqlite3.Connection | None = None
         self.locator_kinds: dict[str, LocatorKind] = {}
         """Has every table with an old or a new row."""
         self.invalid_tables: set[str] = set()
@@ -98,39 +112,21 @@ class ChangeSet:
                 names.add(table.name)
 
     def close(self) -> None:
-        self._spool.close()
+        self._recent.clear()
+        if self._spool:
+            self._spool.close()
 
-    def add_decoded_change(self, line: bytes, encoding: str) -> None:
-        """TRUNCATE and renamed tables are ignored here, because the table's version shows them."""
-        match = _CHANGE.match(line)
-        table = self._tables.get(match[1].decode(encoding, "replace")) if match else None
-        if not match or not table or table.name in self.invalid_tables:
-            return
-        if not table.is_streamed:
-            self.unscanned_tables.add(table.name)
-            return
-        columns: Sequence[Column | KeyColumn] = table.key or table.columns
-        names = [column.name.encode(encoding) for column in columns]
-        tuples = _parse_tuples(line, match.end())
-        is_complete = names and tuples and all(name in row for row in tuples for name in names)
-        if not is_complete or not (table.key or match[2] == b"INSERT"):
-            self.invalid_tables.add(table.name)
-            return
-        old_row, new_row = (b",".join(tuples[index][name] for name in names) for index in (0, -1))
-        if max(len(old_row), len(new_row)) > MAX_BATCH_BYTES:
-            self.invalid_tables.add(table.name)
-        elif table.key:
-            self._apply_keyed_change(table.name, match[2], old_row, new_row)
-        else:
-            self.add_rows(table.name, LocatorKind.VALUES, [], [(None, new_row)])
-            if b"NaN" in new_row:
-                self.tables_with_nan.add(table.name)
-
-    def _apply_keyed_change(self, name: str, operation: bytes, old: bytes, new: bytes) -> None:
-        deletion = "DELETE FROM new_rows WHERE table_name = ? AND key = ?"
-        is_old = operation != b"INSERT" and not self._spool.execute(deletion, (name, old)).rowcount
-        new_rows = [] if operation == b"DELETE" else [(new, new)]
-        self.add_rows(name, LocatorKind.KEY, [old] if is_old else [], new_rows)
+    def add_keyed_change(self, name: str, operation: bytes, old_key: bytes, new_key: bytes) -> None:
+        """Apply an INSERT, UPDATE or DELETE. Changes must arrive in the order of their commits."""
+        self.locator_kinds[name] = LocatorKind.KEY
+        rows = self._recent[name]
+        if operation != b"INSERT":
+            if rows.locators.pop(old_key, None):
+                self._recent_bytes -= ENTRY_BYTES + len(old_key)
+            else:
+                self._add_old_key(name, rows, old_key)
+        if operation != b"DELETE":
+            self._add_new_row(name, rows, new_key, new_key)
 
     def add_rows(
         self,
@@ -141,20 +137,67 @@ class ChangeSet:
     ) -> None:
         """Each of `new_rows` has a key, if the table has one, and a locator of `kind`."""
         self.locator_kinds[table_name] = kind
-        try:
-            for key in old_keys:
-                self._spool.execute("INSERT INTO old_rows VALUES (?, ?)", (table_name, key))
-            for row in new_rows:
-                self._spool.execute("INSERT INTO new_rows VALUES (?, ?, ?)", (table_name, *row))
-        except sqlite3.IntegrityError:  # A corrupt index has admitted a duplicate key.
-            self.invalid_tables.add(table_name)
+        rows = self._recent[table_name]
+        for old_key in old_keys:
+            self._add_old_key(table_name, rows, old_key)
+        for key, locator in new_rows:
+            self._add_new_row(table_name, rows, key, locator)
+
+    def _add_old_key(self, name: str, rows: _RecentRows, key: bytes) -> None:
+        if key in rows.old_keys:  # A corrupt index has admitted a duplicate key.
+            self.invalid_tables.add(name)
+        rows.old_keys[key] = None
+        self._recent_bytes += ENTRY_BYTES + len(key)
+        if self._recent_bytes > MAX_MEMORY_BYTES:
+            self._spool_rows()
+
+    def _add_new_row(self, name: str, rows: _RecentRows, key: bytes | None, locator: bytes) -> None:
+        if key is None:
+            rows.keyless_locators.append(locator)
+        elif key in rows.locators:
+            self.invalid_tables.add(name)
+        else:
+            rows.locators[key] = locator
+        self._recent_bytes += ENTRY_BYTES + len(key or locator)
+        if self._recent_bytes > MAX_MEMORY_BYTES:
+            self._spool_rows()
+
+    def finish(self) -> None:
+        """Call after the last addition, before reading `invalid_tables` or any row."""
+        if self._spool:
+            self._spool_rows()
+
+    def _spool_rows(self) -> None:
+        if self._spool is None:
+            self._spool = open_spool()
+            self._spool.executescript(_SCHEMA)
+        for name, rows in self._recent.items():
+            if name not in self.invalid_tables:
+                old_keys, locators = rows.old_keys, rows.locators
+                keys = sorted(old_keys | locators)
+                is_streamed = self.locator_kinds.get(name) is LocatorKind.KEY
+                cursor = self._spool.executemany(
+                    _STREAM_MERGE if is_streamed else _SCAN_MERGE,
+                    ((name, key, int(key in old_keys), locators.get(key)) for key in keys),
+                )
+                if keys and cursor.rowcount != len(keys):
+                    self.invalid_tables.add(name)
+                keyless_rows = zip(itertools.repeat(name), rows.keyless_locators)
+                self._spool.executemany("INSERT INTO keyless_rows VALUES (?, ?)", keyless_rows)
+            rows.clear()
+        self._recent_bytes = 0
 
     def iterate_old_keys(self, table_name: str) -> Iterator[list[bytes]]:
-        rows = self._spool.execute("SELECT key FROM old_rows WHERE table_name = ?", (table_name,))
-        for batch in _divide_into_batches(rows):
-            yield [key for (key,) in batch]
+        rows: Iterable[Any] = zip(self._recent[table_name].old_keys)
+        if self._spool:
+            rows = self._spool.execute(_OLD_KEYS_QUERY, (table_name,))
+        for (keys,) in _divide_into_batches(rows):
+            yield keys
 
     def iterate_new_rows(self, table_name: str) -> Iterator[NewRows]:
-        query = "SELECT key, locator FROM new_rows WHERE table_name = ?"
-        for batch in _divide_into_batches(self._spool.execute(query, (table_name,))):
-            yield NewRows(*map(list, zip(*batch, strict=True)))
+        recent = self._recent[table_name]
+        keyless_rows = zip(itertools.repeat(None), recent.keyless_locators)
+        rows: Iterable[Any] = itertools.chain(recent.locators.items(), keyless_rows)
+        if self._spool:
+            rows = self._spool.execute(_NEW_ROWS_QUERY, (table_name,))
+        return itertools.starmap(NewRows, _divide_into_batches(rows))

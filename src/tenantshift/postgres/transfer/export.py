@@ -35,6 +35,7 @@ from tenantshift.postgres.transfer.rounds import RoundCopier
 from tenantshift.postgres.transfer.schema_export import SchemaExport
 from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.postgres.transfer.work_gate import WorkGate
+from tenantshift.postgres.transfer.write_throttle import TenantThrottle
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import (
     CutoverBlockedError,
@@ -121,7 +122,7 @@ class Export:
         self._tasks: set[asyncio.Task[None]] = set()
         self._fencing: asyncio.Task[None] | None = None
         self._unlocking: asyncio.Task[None] | None = None
-        self._is_waiting = False
+        self._is_waiting = self._may_cut_over = False
         self._is_admitted, self._is_dumped = asyncio.Event(), asyncio.Event()
         self._copying = self._start_task(self._copy_everything(footprint, original_name))
         self._start_task(self._occupy_gate())
@@ -134,7 +135,7 @@ class Export:
         await self._wait_for_task(self._copying)
 
     async def catch_up(self, report_progress: ProgressCallback, suspends_work: bool = True) -> None:
-        self._report_progress = report_progress
+        self._report_progress, self._may_cut_over = report_progress, suspends_work
         await self._wait_for_copy()
         if blocker := await self._fence.find_long_transaction(self._grace_seconds):
             raise CutoverBlockedError(f"the cutover waits, because {blocker}")
@@ -240,7 +241,10 @@ class Export:
         await reader.prepare_session()
         self._rounds = RoundCopier(self._session, reader, schema, self._stream, self._sender)
         self._cleanup.callback(self._rounds.close)
-        self._catch_up = CatchUp(self._move, self._rounds, self._start_stream)
+        throttle = TenantThrottle(self._context.gateways, self._move.source_copy)
+        self._catch_up = CatchUp(
+            self._move, self._rounds, throttle, self._start_stream, lambda: self._may_cut_over
+        )
         try:
             await self._rounds.copy_everything(
                 footprint, original_name, settings, is_resumed, self._move.is_stage_only
@@ -252,7 +256,7 @@ class Export:
         await reach_task_failpoint("postgres.after_first_round")
         if self._move.is_stage_only:
             return
-        await self._rounds.copy_changes(verify_whole_tables=True)
+        await self._catch_up.copy_changes(verify_whole_tables=True)
         if self._request_rate >= MIN_TENANT_RATE:
             await self._sender.add_step(AwaitImports("the database"))
             await self._sender.verify_results()

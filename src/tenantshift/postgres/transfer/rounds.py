@@ -100,6 +100,8 @@ class RoundCopier:
         snapshot = await self._session.fetch_value("SELECT pg_export_snapshot()")
         self._schema.start_copy(snapshot, footprint, original_name)
         self._tables = await self._schema.read_tables(self._session) | LARGE_OBJECT_TABLES
+        if self.stream and self.stream.is_started:
+            self.stream.read_ahead(self._tables)
         self._versions = await read_table_versions(self._session)
         tables = await self._measure_tables(self._tables)
         await self._sequences.read_initial_states()

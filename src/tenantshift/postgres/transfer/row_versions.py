@@ -112,6 +112,7 @@ class RowVersionScanner:
             else:
                 outdated_names.add(table.name)
         self._hashes |= hashes
+        changes.finish()
         changes.invalid_tables |= outdated_names
         await self.record_tables(
             [
