@@ -2,14 +2,14 @@
 
 import ssl
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Annotated, Protocol
 
 from msgspec import Meta, Struct
 
-from tenantshift.protocol.gateways import BackendUsage, PoolMode, ThrottleWrites
+from tenantshift.protocol.gateways import BackendUsage, PoolMode, PrepareSessions, ThrottleWrites
 from tenantshift.protocol.postgres import DatabaseLocation
 
 get_boot_time = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
@@ -180,6 +180,9 @@ class DataPlane(Protocol):
 
     def get_statistics(self) -> Statistics: ...
 
+    async def prepare_pause(self, request: PrepareSessions) -> bool:
+        """Implement `PrepareSessions`."""
+
     async def pause_tenant(
         self, tenant: str, timeout_seconds: float, admitted_pids: Collection[int] = ()
     ) -> bool:
@@ -190,7 +193,22 @@ class DataPlane(Protocol):
         disconnected.
         """
 
-    def resume_tenant(self, tenant: str) -> None: ...
+    def end_stateful_sessions(self, tenant: str) -> None:
+        """Implement `EndSessions`."""
+
+    def list_listener_pids(self, tenant: str) -> list[int]:
+        """Return the backends of the paused sessions that only their `LISTEN` keeps there."""
+
+    async def drain_listeners(self, tenant: str, pids: Collection[int]) -> bool:
+        """Implement `DrainListeners`."""
+
+    async def subscribe_listeners(
+        self, tenant: str, confirm: Callable[[list[int]], Awaitable[bool]]
+    ) -> None:
+        """Connect the drained listeners, and end them unless `confirm` accepts their PIDs."""
+
+    def resume_tenant(self, tenant: str) -> None:
+        """End the pause, and the drained listeners that have not been confirmed."""
 
     def throttle_writes(self, request: ThrottleWrites) -> None: ...
 

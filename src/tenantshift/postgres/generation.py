@@ -285,6 +285,8 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     ConfirmCancellation: lambda primary: primary.cancellations.confirm_cancellation,
     gateways.GetLeaseDatabase: lambda primary: primary.directory.get_lease_database,
     gateways.LocateTenant: lambda primary: primary.gateway_requests.locate_tenant,
+    gateways.ExpectListeners: lambda primary: primary.directory.listeners.expect_listeners,
+    gateways.ConfirmListeners: lambda primary: primary.directory.listeners.confirm_listeners,
     gateways.WatchCopies: lambda primary: primary.gateway_requests.watch_copies,
     gateways.RenewQuota: lambda primary: primary.connections.renew_quota,
     gateways.FindActiveEpoch: lambda primary: primary.gateway_requests.find_active_epoch,

@@ -20,6 +20,10 @@ END_LOCK_HOLDERS_SETTING = "tenantshift.end_lock_holders"
 """If this setting of the database is `on`, a cutover ends the sessions that hold advisory locks."""
 WATCH_INTERVAL_SECONDS = 0.5
 """Time between two `WatchCopies` requests of a gateway to an agent."""
+SUBSCRIPTION_SECONDS = 2.0
+"""Maximum time for which a copy's other clients wait for its listeners to subscribe."""
+MAX_REPORT_SECONDS = 90.0
+"""Maximum time for which a report is held, and so the maximum age of one for which others are."""
 
 
 def format_release_setting(tenant: str) -> str:
@@ -185,16 +189,72 @@ class GetLoginFacts(ServerRequest[LoginFacts], frozen=True):
     may_use_tls: bool  # on the gateway's connection to the primary
 
 
-class PauseSessions(Request[bool], frozen=True):
+class PrepareSessions(Request[bool], frozen=True):
+    """Source to gateway, before a pause: hold the next reports, and read idle sessions' state.
+
+    The reply is whether the cutover should wait for a report. A hold ends by itself unless this
+    request is repeated.
+    """
+
+    copy: CopyId
+    report_pids: list[int]  # of the long transactions that have written nothing
+    lock_holder_pids: list[int] | None = None  # Unless None, no other session takes a lock.
+
+
+class PauseReply(Struct, frozen=True):
+    is_idle: bool  # No transaction is open.
+    listener_pids: list[int] = []  # of the sessions that can follow once they are drained
+
+
+class PauseSessions(Request[PauseReply], frozen=True):
     """Source to gateway: hold the tenant's new transactions until the cutover ends.
 
-    The reply is whether no transaction is open, and comes within `timeout_seconds`. The gateway
-    learns the outcome of the cutover through `LocateTenant`, and resumes by itself.
+    The reply comes within `timeout_seconds`. The gateway learns the outcome of the cutover through
+    `LocateTenant`, and resumes by itself.
     """
 
     copy: CopyId
     timeout_seconds: float
     admitted_pids: list[int]  # These backends' sessions may each start one more transaction.
+    max_pause_seconds: float = 0.0
+
+
+class EndSessions(Request[None], frozen=True):
+    """Source to gateway: the cutover ends a lock's holder, so no `session` client may follow.
+
+    The lock can protect the work of any of them.
+    """
+
+    copy: CopyId
+
+
+class DrainListeners(Request[bool], frozen=True):
+    """Source to gateway: only the backends `pids` of its listeners, and others', are left.
+
+    The gateway delivers their last notifications and closes them. The reply is whether it has held
+    them since it named them.
+    """
+
+    copy: CopyId
+    pids: list[int]
+
+
+class ExpectListeners(ServerRequest[None], frozen=True):
+    """Source to itself and to the target: `gateways` have drained their listeners.
+
+    `copy` is closed now. This replaces the request of an earlier cutover.
+    """
+
+    copy: CopyId
+    gateways: list[GatewayAddress]
+
+
+class ConfirmListeners(ServerRequest[bool], frozen=True):
+    """Asks whether the backends `pids` have subscribed before `copy` had any other client."""
+
+    copy: CopyId
+    gateway: GatewayAddress
+    pids: list[int]
 
 
 class ThrottleWrites(Request[bool], frozen=True):

@@ -59,6 +59,7 @@ def test_name_may_start_with_a_keyword(schema):
         "SET seed = 0",
         "SELECT dblink_connect('')",
         "SELECT query_to_xml(query, true, true, '') FROM queries",
+        "CREATE FUNCTION pg_temp.run(q text) RETURNS void AS 'BEGIN EXECUTE q; END'",
         "DO LANGUAGE plperl $$ 1 $$",
         "DO /**/ E'BEGIN \\x53ET app.id = 1; END'",
         *(

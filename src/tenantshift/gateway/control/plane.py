@@ -58,8 +58,11 @@ class GatewayControl:
         )
 
     def register_handlers(self, dispatcher: Dispatcher) -> None:
+        dispatcher.register(gateways.PrepareSessions, self._prepare_sessions)
         dispatcher.register(gateways.PauseSessions, self._pause_sessions)
         dispatcher.register(gateways.ThrottleWrites, self._throttle_writes)
+        dispatcher.register(gateways.EndSessions, self._end_sessions)
+        dispatcher.register(gateways.DrainListeners, self._drain_listeners)
         dispatcher.register(gateways.RefreshTenant, self._refresh_tenant)
         dispatcher.register(gateways.CloseCopy, self._close_copy)
         dispatcher.register(gateways.ListQuotaHolders, self._list_quota_holders)
@@ -146,11 +149,24 @@ class GatewayControl:
         watch.located_endpoint, watch.used_at = endpoint, self._get_time()
         return watch
 
-    async def _pause_sessions(self, request: gateways.PauseSessions) -> bool:
+    async def _prepare_sessions(self, request: gateways.PrepareSessions) -> bool:
         route = self.routes.get(request.copy.tenant)
-        if is_idle := route is None or await route.pause_sessions(request):
+        return route is not None and await route.prepare_sessions(request)
+
+    async def _pause_sessions(self, request: gateways.PauseSessions) -> gateways.PauseReply:
+        route = self.routes.get(request.copy.tenant)
+        reply = await route.pause_sessions(request) if route else gateways.PauseReply(True)
+        if reply.is_idle:
             reach_failpoint("gateway.after_pause")
-        return is_idle
+        return reply
+
+    async def _end_sessions(self, request: gateways.EndSessions) -> None:
+        if (route := self.routes.get(request.copy.tenant)) and route.epoch == request.copy.epoch:
+            self._route_context.data_plane.end_stateful_sessions(request.copy.tenant)
+
+    async def _drain_listeners(self, request: gateways.DrainListeners) -> bool:
+        route = self.routes.get(request.copy.tenant)
+        return route is not None and await route.drain_listeners(request)
 
     async def _throttle_writes(self, request: gateways.ThrottleWrites) -> bool:
         route = self.routes.get(request.copy.tenant)

@@ -14,10 +14,15 @@ from tenantshift.gateway.interface import DataPlane, TenantTarget
 from tenantshift.protocol.errors import TenantNotFoundError, TenantshiftError, UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.gateways import (
+    SUBSCRIPTION_SECONDS,
+    ConfirmListeners,
+    DrainListeners,
     GatewayAddress,
     LocateTenant,
+    PauseReply,
     PauseSessions,
     PoolMode,
+    PrepareSessions,
     PrimaryIdentity,
     TenantLocation,
 )
@@ -32,7 +37,7 @@ LOOKUP_TIMEOUT_SECONDS = 1.0
 """After this wait for an orchestrator, the agents are asked for an uncached tenant."""
 MIN_REFRESH_INTERVAL_SECONDS = 0.05
 MAX_PAUSE_SECONDS = 30.0
-"""A pause ends after this time without news. The fence then holds the clients, if it exists."""
+"""A pause ends after this time without news, or after its own limit. The fence then remains."""
 
 logger = structlog.get_logger()
 
@@ -105,14 +110,25 @@ class TenantRoute:
         if self.watch and route != (self.epoch, self.watch.located_endpoint.incarnation):
             self.request_refresh()
 
-    async def pause_sessions(self, request: PauseSessions) -> bool:
+    async def prepare_sessions(self, request: PrepareSessions) -> bool:
+        is_current, data_plane = request.copy.epoch == self.epoch, self._context.data_plane
+        return is_current and await data_plane.prepare_pause(request)
+
+    async def pause_sessions(self, request: PauseSessions) -> PauseReply:
         if request.copy.epoch < self.epoch:  # The request was delayed.
-            return True
-        self._pause_deadline = self._get_time() + MAX_PAUSE_SECONDS
+            return PauseReply(True)
+        self._pause_deadline = self._get_time() + max(MAX_PAUSE_SECONDS, request.max_pause_seconds)
         self.invalidate()
-        return await self._context.data_plane.pause_tenant(
+        data_plane = self._context.data_plane
+        is_idle = await data_plane.pause_tenant(
             self._name, request.timeout_seconds, request.admitted_pids
         )
+        is_current = request.copy.epoch == self.epoch
+        return PauseReply(is_idle, data_plane.list_listener_pids(self._name) if is_current else [])
+
+    async def drain_listeners(self, request: DrainListeners) -> bool:
+        is_current, data_plane = request.copy.epoch == self.epoch, self._context.data_plane
+        return is_current and await data_plane.drain_listeners(self._name, request.pids)
 
     async def close_copy(self, copy: CopyId) -> None:
         if self.epoch <= copy.epoch:
@@ -176,6 +192,10 @@ class TenantRoute:
                 is_idempotent=True,
                 timeout_seconds=ATTEMPT_TIMEOUT_SECONDS,
             )
+            if self.is_paused:
+                request_count, data_plane = self._request_count, self._context.data_plane
+                await data_plane.subscribe_listeners(self._name, self._confirm_listeners)
+                return request_count == self._request_count
         except TenantshiftError as error:
             self._failure = error
             if isinstance(error, TenantNotFoundError):
@@ -185,6 +205,19 @@ class TenantRoute:
                 logger.warning("tenant_not_located", tenant=self._name, error=str(error))
             return False
         return True
+
+    async def _confirm_listeners(self, pids: list[int]) -> bool:
+        if not (watch := self.watch):
+            return False
+        endpoint = watch.get_endpoint()
+        request = ConfirmListeners(
+            CopyId(self._name, self.epoch),
+            self._context.gateway,
+            pids,
+            server=endpoint.name,
+            incarnation=endpoint.incarnation,
+        )
+        return await watch.call_agent(request, SUBSCRIPTION_SECONDS + LOCATE_TIMEOUT_SECONDS)
 
     async def _find_route(self) -> None:
         """Fill the route cache from the catalog, or else from the agents."""

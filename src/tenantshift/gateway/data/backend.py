@@ -75,7 +75,7 @@ _STATEMENT_TAGS = (b"PREPARE\0", b"DEALLOCATE\0", b"DO\0")
 _PREPARATION_TAG = b"PREPARE TRANSACTION\0"
 _LOAD_TAG = b"LOAD\0"
 _INSPECTED_TAG_INITIALS = frozenset(b"DPL")
-_MESSAGE_KINDS = frozenset((NOTICE_RESPONSE, ERROR_RESPONSE))
+_MESSAGE_KINDS = frozenset((NOTICE_RESPONSE, ERROR_RESPONSE, NOTIFICATION))
 _CHANGED_RESULT_ERROR = build_error(  # Drivers prepare again after an error of this routine.
     "ERROR",
     SqlState.FEATURE_NOT_SUPPORTED,
@@ -134,7 +134,7 @@ class Backend(Connection):
         self.is_cancelling = False
         self.has_failed = False  # since the last ReadyForQuery
         self.unreceived_bytes = 0  # of a reply that is being streamed
-        self.notifications: list[bytes] = []  # that have arrived among the gateway's own replies
+        self._notifications: list[bytes] = []  # that have arrived among the gateway's own replies
         self._lease_wait: asyncio.Task[None] | None = None
         self._is_commit_confirmed = False
         self._discarded_bytes = 0
@@ -227,7 +227,7 @@ class Backend(Connection):
             elif kind == ROW_DESCRIPTION:
                 reply.result_fields = body[2:]
             elif kind == NOTIFICATION:
-                self.notifications.append(body)
+                self._notifications.append(body)
             elif kind == BACKEND_KEY:
                 self.cancel_key = body
             elif kind == PARAMETER_STATUS:
@@ -343,6 +343,10 @@ class Backend(Connection):
                 elif is_short_message and kind == NOTICE_RESPONSE:
                     if _ABANDONED_WAIT_FIELD in data[offset:end] and self._hold_commit(session):
                         break
+                elif is_short_message and kind == NOTIFICATION:
+                    body = data[offset + HEADER_BYTES : end]
+                    parts += data[start:offset], self._build_notification(session, body)
+                    start = end
                 elif kind == ERROR_RESPONSE:
                     if replacement := self._inspect_error(session, data[offset:end]):
                         parts += data[start:offset], replacement
@@ -414,6 +418,16 @@ class Backend(Connection):
         elif kind == COPY_IN_RESPONSE:
             self.is_copy_in, self.is_count_uncertain = True, self.last_request_kind == SYNC
         return False
+
+    def _build_notification(self, session: "Session", body: bytes) -> bytes:
+        """A client recognizes its own notifications by the PID that it got at its login."""
+        is_own = session.state and body[:4] == self.cancel_key[:4]
+        return build_message(NOTIFICATION, session.cancel_key[:4] + body[4:] if is_own else body)
+
+    def flush_notifications(self, session: "Session") -> None:
+        notifications, self._notifications = self._notifications, []
+        for body in notifications:
+            session.send_bytes(self._build_notification(session, body))
 
     def _inspect_error(self, session: "Session", message: bytes) -> bytes:
         """Update the state, and return what the client gets instead of `message`, if anything."""

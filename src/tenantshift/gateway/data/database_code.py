@@ -9,6 +9,10 @@ from tenantshift.gateway.data.relation_oids import FIRST_USER_OID
 
 MAX_TEXT_LENGTH = 200_000
 
+# A temporary function is its own session's state, and a move creates some for itself.
+_IS_SHARED_FUNCTION = (
+    "NOT pg_is_other_temp_schema(pronamespace) AND pronamespace <> pg_my_temp_schema()"
+)
 _EXPRESSION_SOURCES = (
     # The catalog, its expression trees, and their text.
     ("pg_proc", "prosqlbody, proargdefaults", "pg_get_functiondef(oid)"),
@@ -25,7 +29,7 @@ _EXPRESSION_SOURCES = (
 )
 _VERSION_QUERY = " UNION ALL ".join(
     f"SELECT count(*), sum(xmin::text::bigint) FROM {catalog} WHERE oid >= {FIRST_USER_OID}"
-    + ("" if catalog == "pg_proc" else f" AND num_nonnulls({trees}) > 0")
+    + f" AND {_IS_SHARED_FUNCTION if catalog == 'pg_proc' else f'num_nonnulls({trees}) > 0'}"
     for catalog, trees, _ in _EXPRESSION_SOURCES
 ).encode()
 _EXPRESSION_QUERIES = " UNION ALL ".join(
@@ -42,6 +46,7 @@ texts(catalog, oid, language, text) AS (
     SELECT 'pg_proc'::regclass, p.oid, lanname, prosrc
     FROM pg_proc p JOIN pg_language l ON l.oid = prolang
     WHERE p.oid >= {FIRST_USER_OID} AND lanname NOT IN ('c', 'internal')
+        AND {_IS_SHARED_FUNCTION}
         AND (lanname NOT IN ('sql', 'plpgsql') OR prosrc ~* $1)
     UNION ALL SELECT 'pg_proc'::regclass, oid, '', 'set ' || array_to_string(proconfig, ' set ')
     FROM pg_proc WHERE oid >= {FIRST_USER_OID} AND proconfig IS NOT NULL

@@ -57,6 +57,7 @@ _find_opaque_call = re.compile(
     rb"|\b(?:query_to_xml\w*|ts_stat|crosstab\d?)\"?\s*+\((?!\s*+%s\s*+[,)])" % _STRING
 ).search
 _find_block_hint = re.compile(rb"\bdo(?!%s)%s(?:language|[$']|e'|/\*|--)" % (_WORD, _GAP)).search
+_find_function_hint = re.compile(rb"\b(?:function|procedure)\b").search
 _find_execution_hints = re.compile(rb"\bexecute\b").finditer
 _match_static_execution = re.compile(
     rb"\s++(?:function|procedure)\s++[\w.\"]++\s*+\(|\s++on\s"  # in CREATE TRIGGER or GRANT
@@ -245,10 +246,10 @@ class RequestScanner(TextFindings):
             self.add_obstacle(_COMPUTED_NAME)
 
     def _scan_query(self, query: bytes, allows_parameters: bool) -> bool:
-        if _find_block_hint(query):
+        if _find_block_hint(query) or (b"execute" in query and _find_function_hint(query)):
             for body in list_block_bodies(query):
                 if body is None:
-                    self.add_obstacle("a DO block in another language, or with escapes")
+                    self.add_obstacle("a block of code in another language, or with escapes")
                 else:
                     self.scan_code(body, includes_executions=True)
         self.executes_statements = self.executes_statements or bool(_find_statement_use(query))

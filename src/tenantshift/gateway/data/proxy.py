@@ -28,7 +28,7 @@ from tenantshift.gateway.interface import (
     get_boot_time,
 )
 from tenantshift.protocol.errors import TenantNotFoundError
-from tenantshift.protocol.gateways import CancelStatement, ThrottleWrites
+from tenantshift.protocol.gateways import CancelStatement, PrepareSessions, ThrottleWrites
 from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 
@@ -136,10 +136,32 @@ class Proxy:
             queued_client_counts=dict(queued_client_counts),
         )
 
+    async def prepare_pause(self, request: PrepareSessions) -> bool:
+        return await self._get_tenant(request.copy.tenant).prepare_pause(request)
+
     async def pause_tenant(
         self, tenant: str, timeout_seconds: float, admitted_pids: Collection[int] = ()
     ) -> bool:
         return await self._get_tenant(tenant).pause(timeout_seconds, admitted_pids)
+
+    def end_stateful_sessions(self, tenant: str) -> None:
+        for session in list(self._get_tenant(tenant).sessions):
+            if session.state and not (
+                session.backend and session.is_busy()
+            ):  # The fence ends that.
+                session.obstacle = session.obstacle or "an advisory lock that the cutover releases"
+                session.end_with_error(session.build_departure_error())
+
+    def list_listener_pids(self, tenant: str) -> list[int]:
+        return list(self._get_tenant(tenant).find_paused_listeners())
+
+    async def drain_listeners(self, tenant: str, pids: Collection[int]) -> bool:
+        return await self._get_tenant(tenant).drain_listeners(pids)
+
+    async def subscribe_listeners(
+        self, tenant: str, confirm: Callable[[list[int]], Awaitable[bool]]
+    ) -> None:
+        await self._get_tenant(tenant).listeners.subscribe_sessions(confirm)
 
     def resume_tenant(self, tenant: str) -> None:
         if state := self._tenants.get(tenant):

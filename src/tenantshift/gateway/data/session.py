@@ -1,7 +1,7 @@
 """A client's connection: the relay of its requests, and when each may start a transaction."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from tenantshift.gateway.data.acquisition import acquire_backend, convert_error, recycle_backend
 from tenantshift.gateway.data.backend import ABANDONED_STATEMENT_SECONDS, BARRIER, Backend
@@ -21,12 +21,12 @@ from tenantshift.gateway.data.messages import (
     FUNCTION_CALL,
     HEADER_BYTES,
     MAX_REQUEST_LENGTHS,
-    NOTIFICATION,
     PARSE,
     QUERY,
     READY_WHILE_IDLE,
     STATUS_IDLE,
     SYNC,
+    SYNC_MESSAGE,
     TERMINATE,
     AuthenticationCode,
     build_authentication,
@@ -40,7 +40,12 @@ from tenantshift.gateway.data.relation_oids import RelationOids
 from tenantshift.gateway.data.session_state import SessionState
 from tenantshift.gateway.data.statements import MAX_STATEMENT_BYTES, StatementRegistry
 from tenantshift.gateway.data.tenant import Tenant
-from tenantshift.gateway.data.transfer import read_session_state
+from tenantshift.gateway.data.transfer import (
+    LISTEN_OBSTACLE,
+    end_prologue,
+    read_session_state,
+    repeat_prologue,
+)
 from tenantshift.gateway.interface import TenantTarget, get_boot_time
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.gateways import PoolMode
@@ -83,7 +88,9 @@ class Session(Connection):
         self.statements = StatementRegistry()
         self.relation_oids = RelationOids()
         self.state: SessionState | None = None  # with `session` pooling
-        self.release: asyncio.Task[bool] | None = None  # while the backend is being probed
+        self.exchange: asyncio.Task[bool] | None = None  # of the gateway with the idle backend
+        self.prologue: list[bytes] = []
+        """The statements that began the transaction of a held report, which is rolled back."""
         self.obstacle = ""
         """The state that kept the session on its backend at the latest probe."""
         self._probed_at = (-1, False)  # its `sent_batch_count`, and whether it was for a move
@@ -144,7 +151,7 @@ class Session(Connection):
 
     def _return_backend(self, is_reusable: bool) -> None:
         backend, self.last_backend = self.last_backend, None
-        if backend and self.release:
+        if backend and self.exchange:
             backend.abort()
         if backend is None or not (self.backend or (backend.owner is self and backend.is_pooled)):
             return
@@ -198,35 +205,78 @@ class Session(Connection):
         The task's result says whether it has. The session takes the backend again if it is still
         there at its next transaction.
         """
+
+        async def probe_backend(backend: Backend) -> bool:
+            try:
+                self.obstacle = await read_session_state(self, backend, is_moving)
+            except BackendError as error:
+                self.obstacle = f"state that could not be read ({error})"
+            if is_releasable := not (self.obstacle or backend.buffer):
+                self._probed_at = (-1, False)
+            else:
+                self.is_pinned, self._probed_at = True, (backend.sent_batch_count, is_moving)
+            return is_releasable
+
+        return self._start_exchange(probe_backend)
+
+    def is_saved_listener(self) -> bool:
+        """Return whether a pause has read all of the session's state, and it has a `LISTEN`."""
+        backend = self.backend
+        is_current = backend and self._probed_at == (backend.sent_batch_count, True)
+        return (
+            bool(is_current and backend and backend.is_idle()) and self.obstacle == LISTEN_OBSTACLE
+        )
+
+    def drain_notifications(self) -> asyncio.Task[bool]:
+        """Relay the notifications of all finished transactions, and close the backend."""
+
+        async def synchronize(backend: Backend) -> bool:
+            await backend.run_batches(SYNC_MESSAGE, 1)
+            self._probed_at = (-1, False)
+            return True
+
+        return self._start_exchange(synchronize, is_last=True)
+
+    def connect_backend(self) -> asyncio.Task[None] | None:
+        """Start to get a backend, although no request needs one."""
+        if not (self._is_ended or self.backend or self.exchange or self.task):
+            self.task = self.context.start_task(self._wait_for_backend())
+        return self.task
+
+    def _start_exchange(
+        self, action: Callable[[Backend], Awaitable[bool]], is_last: bool = False
+    ) -> asyncio.Task[bool]:
+        """Hold the client while `action` uses its backend, which a True result releases."""
         backend = self.backend
         assert backend
         self._detach_backend(backend)
-        self.release = self.context.start_task(self._probe_backend(backend, is_moving))
-        return self.release
+        self.exchange = self.context.start_task(self._run_exchange(backend, action, is_last))
+        return self.exchange
 
-    async def _probe_backend(self, backend: Backend, is_moving: bool) -> bool:
+    async def _run_exchange(
+        self, backend: Backend, action: Callable[[Backend], Awaitable[bool]], is_last: bool
+    ) -> bool:
         try:
-            self.obstacle = await read_session_state(self, backend, is_moving)
-        except BackendError as error:
-            self.obstacle = f"state that could not be read ({error})"
+            is_released = await action(backend)
         except (FatalError, OSError):
             backend.abort()
-        self.release = None
+        self.exchange = None
+        backend.flush_notifications(self)
         if backend.is_retired or self._is_ended:
             backend.abort()
-            message = "the connection to the server has ended between two transactions"
+            message = "the connection to the server has ended before the statement was sent"
             self.end_with_error(FatalError(SqlState.ADMIN_SHUTDOWN, message))
             return False
-        self.send_bytes(b"".join(build_message(NOTIFICATION, n) for n in backend.notifications))
-        backend.notifications.clear()
-        if is_released := not (self.obstacle or backend.buffer):
-            self._probed_at = (-1, False)
+        if is_last:
+            backend.retire()
+        elif is_released:
             self._pool.release_backend(backend)
         else:
-            self.is_pinned, self._probed_at = True, (backend.sent_batch_count, is_moving)
             self._attach_backend(backend)
             backend.flush_replies()
         self.continue_requests()
+        if self.backend:
+            self._release_idle_backend(self.backend)
         return is_released
 
     def build_departure_error(self) -> FatalError:
@@ -237,7 +287,7 @@ class Session(Connection):
 
     def is_busy(self) -> bool:
         """Return whether a cutover now would interrupt a transaction or a probe."""
-        is_working = self.release or (self.backend and not self.backend.is_idle())
+        is_working = self.exchange or (self.backend and not self.backend.is_idle())
         return bool(is_working) or self._awaits_second_phase()
 
     def is_idle_in_transaction(self) -> bool:
@@ -256,7 +306,7 @@ class Session(Connection):
         """Leave the former primary, and end the session if it cannot continue on `target`."""
         if not self._is_relaying:
             return
-        if self.backend or self.release:
+        if self.backend or self.exchange:
             error = self.build_departure_error()
             # Only an idle session knows that its last statement has not been applied.
             if self.backend and not self.backend.is_idle():
@@ -297,7 +347,7 @@ class Session(Connection):
         while kind not in _BATCH_END_KINDS and offset + HEADER_BYTES <= len(self.buffer):
             kind, length = unpack_header(self.buffer, offset)
             offset += max(length, 4) + 1
-        if kind not in _BATCH_END_KINDS or offset > len(self.buffer):
+        if kind not in _BATCH_END_KINDS or offset > len(self.buffer) or self.prologue:
             self.end_with_error(error)
             return
         del self.buffer[:offset]
@@ -364,7 +414,8 @@ class Session(Connection):
                 if is_terminated := kind == TERMINATE:
                     break
                 if backend is None or not backend.is_batch_open or backend.is_count_uncertain:
-                    if is_held := not self._admit_request(kind):
+                    is_held = bool(self.tenant.reports) and self._hold_report(data, offset)
+                    if is_held := is_held or not self._admit_request(kind):
                         break
                     backend, scanner = self.backend, self.state and self.state.scanner
                 assert backend
@@ -433,6 +484,19 @@ class Session(Connection):
         elif is_terminated:
             self.close()
 
+    def _hold_report(self, data: bytes, offset: int) -> bool:
+        """Return whether the batch at `offset` begins a report that must wait for the cutover."""
+        backend, reports = self.backend, self.tenant.reports
+        if not reports or self.exchange or (backend and backend.is_copy_in):
+            return False
+        if (prologue := reports.inspect_batch(self, data, offset)) is None:
+            return False
+        self.held_since = self.held_since or get_boot_time()
+        if backend and not backend.is_idle():
+            self.prologue = prologue
+            self._start_exchange(end_prologue)
+        return True
+
     def _admit_request(self, kind: int) -> bool:
         """Return whether a message outside a batch may be sent now, and attach a backend if so."""
         backend = self.backend
@@ -452,7 +516,7 @@ class Session(Connection):
         ):
             self._hold_transaction(is_waiting=False)
             return False
-        if self.release:
+        if self.exchange:
             self._hold_transaction(is_waiting=False)
             return False
         if backend is None:
@@ -467,6 +531,10 @@ class Session(Connection):
             self._pool.take_backend(backend)
             self._attach_backend(backend)
         self.is_admitted, self.prepared_at, self.held_since = False, 0.0, None
+        if self.prologue:
+            prologue, self.prologue = self.prologue, []
+            self._start_exchange(lambda backend: repeat_prologue(backend, prologue))
+            return False
         return True
 
     def _hold_transaction(self, is_waiting: bool) -> None:
@@ -499,6 +567,7 @@ class Session(Connection):
         self._attach_backend(backend)
         messages = self.parameters.report_differences(backend.parameters)
         self.send_bytes(messages if self.is_greeted else self._build_greeting(backend, messages))
+        backend.flush_notifications(self)
         backend.flush_replies()
 
     def _build_greeting(self, backend: Backend, parameter_messages: bytes) -> bytes:

@@ -47,6 +47,8 @@ _ASSIGNMENT = b"SELECT pg_catalog.set_config($1, $2, false)"
 _CONDITIONAL_ASSIGNMENT = (
     _ASSIGNMENT + b" WHERE pg_catalog.texteq(pg_catalog.current_setting($1, true), $2) IS NOT TRUE"
 )
+_COUNT_SESSION = b"SELECT pg_catalog.pg_stat_force_next_flush()"
+"""The proof that a listener has missed nothing needs its session in the database's statistics."""
 _TRANSACTION_SETTINGS = (
     b"transaction_isolation",
     b"transaction_read_only",
@@ -119,5 +121,7 @@ class SessionState:
         return next((name.decode() for name in rows[b"obstacle"]), "")
 
     def build_assignments(self) -> bytes:
-        """Return the messages that give a new backend the settings and the role."""
-        return self._assignments
+        """Return the messages that give a new backend the settings, the role and the channels."""
+        listens = [b'LISTEN "%s"' % channel.replace(b'"', b'""') for channel in self.channels]
+        statements = listens and [*listens, _COUNT_SESSION]
+        return self._assignments + b"".join(map(build_own_statement, statements))

@@ -1,5 +1,6 @@
 """Finds statements, keywords and comments in SQL text, by PostgreSQL's lexical rules."""
 
+import itertools
 import re
 from collections.abc import Iterator
 
@@ -51,6 +52,10 @@ def _split_statements(text: bytes) -> Iterator[tuple[list[tuple[int, bytes]], in
     yield tokens, len(text)
 
 
+def list_statement_texts(text: bytes) -> list[bytes]:
+    return [text[tokens[0][0] : end] for tokens, end in _split_statements(text) if tokens]
+
+
 def _normalize_identifier(token: bytes) -> bytes:
     return token[1:-1].replace(b'""', b'"') if token.startswith(b'"') else token.lower()
 
@@ -80,7 +85,7 @@ def find_keyword_ends(text: bytes, keyword: bytes) -> list[int]:
 
 
 def list_block_bodies(text: bytes) -> Iterator[bytes | None]:
-    """Yield the body of each `DO` in lowercase `text`, or None unless it is plain PL/pgSQL."""
+    """Yield the body of each `DO` and function in lowercase `text`, or None if it is unreadable."""
     for tokens, _ in _split_statements(text):
         words = [token for _, token in tokens]
         if words[:1] == [b"do"]:
@@ -89,6 +94,10 @@ def list_block_bodies(text: bytes) -> Iterator[bytes | None]:
             ]
             is_plain = len(rest) == 1 and _match_plain_string(rest[0])
             yield unquote_string(rest[0]) if is_plain else None
+        elif words[:1] == [b"create"] and {b"function", b"procedure"} & {*words[1:4]}:
+            for keyword, body in itertools.pairwise(words):
+                if keyword == b"as" and body.endswith((b"'", b"$")):
+                    yield unquote_string(body) if _match_plain_string(body) else None
 
 
 def unquote_string(literal: bytes) -> bytes:

@@ -1,6 +1,7 @@
 """One tenant's clients and pools, and what a pause or a new target does to them."""
 
 import asyncio
+import re
 from collections.abc import Collection, Iterator
 from typing import TYPE_CHECKING
 
@@ -10,11 +11,13 @@ from tenantshift.gateway.data.context import Context
 from tenantshift.gateway.data.database_code import DatabaseCode
 from tenantshift.gateway.data.errors import FatalError, SqlState
 from tenantshift.gateway.data.hidden_state import find_sequence_read
+from tenantshift.gateway.data.listeners import Listeners
 from tenantshift.gateway.data.login import Login
 from tenantshift.gateway.data.pools import Pool
+from tenantshift.gateway.data.reports import ReportHold
 from tenantshift.gateway.data.throttle import WriteThrottle
 from tenantshift.gateway.interface import Admission, TenantTarget, get_boot_time
-from tenantshift.protocol.gateways import PoolMode, ThrottleWrites
+from tenantshift.protocol.gateways import PoolMode, PrepareSessions, ThrottleWrites
 from tenantshift.protocol.postgres import DatabaseLocation
 
 if TYPE_CHECKING:
@@ -23,8 +26,14 @@ if TYPE_CHECKING:
 POLL_INTERVAL_SECONDS = 0.001
 DEPENDENCY_INTERVAL_SECONDS = 0.05
 """Time after which a pause suspects that an open transaction's client waits for a held session."""
+REPORT_HOLD_SECONDS = 10.0
+"""Reports are held this long after the source's latest request."""
+PREPARATION_SECONDS = 0.4
 SEQUENCE_READ_SECONDS = 0.025
 """Time for which a pause awaits a `currval` or `lastval`, whose value cannot be carried."""
+MAX_SECOND_PHASE_OFFSET = 512
+
+_find_second_phase = re.compile(rb"(?:commit|rollback)\s+prepared\b", re.IGNORECASE).search
 
 
 def _is_same_primary(old: DatabaseLocation, new: DatabaseLocation) -> bool:
@@ -42,6 +51,9 @@ class Tenant:
         self.sessions: set[Session] = set()
         self.pools: dict[str, Pool] = {}  # by role
         self.code = DatabaseCode()
+        self.listeners = Listeners()
+        self.reports: ReportHold | None = None
+        self._report_timer: asyncio.TimerHandle | None = None
         self.cancellation_count = 0  # of those in progress
         self.throttle: WriteThrottle | None = None
         self.is_paused = False
@@ -117,6 +129,30 @@ class Tenant:
             session.follow_target(target)
         for backend in self.list_backends():
             backend.retire()
+        self._release_reports()
+
+    async def prepare_pause(self, request: PrepareSessions) -> bool:
+        """Implement `DataPlane.prepare_pause`."""
+        if self.reports is None and (request.report_pids or request.lock_holder_pids):
+            self.reports = ReportHold()
+        if self.reports:
+            if self._report_timer:
+                self._report_timer.cancel()
+            loop = asyncio.get_running_loop()
+            self._report_timer = loop.call_later(REPORT_HOLD_SECONDS, self._release_reports)
+            self.reports.lock_holder_pids = request.lock_holder_pids
+            should_wait = self.reports.mark_reports(self.sessions, request.report_pids)
+            self._continue_sessions()
+            if should_wait or request.lock_holder_pids:
+                return should_wait
+        # Sessions that stay idle then need no probe in the pause, and the code has been scanned.
+        await self.release_backends(get_boot_time() + PREPARATION_SECONDS, is_moving=False)
+        return False
+
+    def _release_reports(self) -> None:
+        if self.reports:
+            self.reports = None
+            self._continue_sessions()
 
     def set_throttle(self, request: ThrottleWrites | None) -> None:
         if request and request.slowdown > 1:
@@ -131,12 +167,17 @@ class Tenant:
         deadline = get_boot_time() + timeout_seconds
         if not self.is_paused:
             self.is_paused, self._admitted_at = True, get_boot_time()
+            for session in self.sessions if self.reports else ():  # A held report starts anew.
+                session.held_since = session.held_since and self._admitted_at
         self.is_draining = True
         if self.throttle:
             self.throttle.release_replies()
+        if not self.listeners.is_subscribing:  # They have missed the end of an earlier cutover.
+            self.listeners.end_unconfirmed_sessions()
         try:
             for session in list(self.sessions):
-                if session.last_backend and session.last_backend.pid in admitted_pids:
+                is_holder = session.last_backend and session.last_backend.pid in admitted_pids
+                if is_holder or _find_second_phase(session.buffer, 0, MAX_SECOND_PHASE_OFFSET):
                     session.admit_transaction()
                 elif session.prepared_at:
                     session.continue_requests()
@@ -152,6 +193,18 @@ class Tenant:
             for session in self.sessions:
                 session.is_admitted = False
 
+    def find_paused_listeners(self) -> dict[int, "Session"]:
+        """Return them by the PIDs of their backends."""
+        sessions = self.sessions if self.is_paused else ()
+        return {s.backend.pid: s for s in sessions if s.backend and s.is_saved_listener()}
+
+    async def drain_listeners(self, pids: Collection[int]) -> bool:
+        sessions = [s for s in self.sessions if s.backend and s.backend.pid in pids]
+        if not (self.is_paused and all(session.is_saved_listener() for session in sessions)):
+            return False
+        await self.listeners.drain_sessions(sessions)
+        return True
+
     async def release_backends(self, deadline: float, is_moving: bool) -> bool:
         """Probe the idle sessions, and return whether there were any."""
         sessions = [session for session in self.sessions if session.is_reclaimable(is_moving)]
@@ -160,7 +213,7 @@ class Tenant:
         return bool(releases)
 
     async def _wait_until_idle(self, deadline: float) -> bool:
-        while any(session.is_busy() for session in self.sessions):
+        while self.listeners.is_subscribing or any(item.is_busy() for item in self.sessions):
             if get_boot_time() >= deadline:
                 return False
             self._admit_dependencies()
@@ -203,5 +256,9 @@ class Tenant:
     def resume(self) -> None:
         self.is_paused = self._has_admitted_sequence_reads = False
         self._stalled_sessions.clear()
+        self.listeners.end_unconfirmed_sessions()
+        self._continue_sessions()
+
+    def _continue_sessions(self) -> None:
         for session in list(self.sessions):
             session.continue_requests()

@@ -7,13 +7,21 @@ from typing import TYPE_CHECKING
 from tenantshift.gateway.data.backend import Backend
 from tenantshift.gateway.data.context import Context
 from tenantshift.gateway.data.errors import BackendError, FatalError, SqlState
-from tenantshift.gateway.data.messages import finish_own_batch
+from tenantshift.gateway.data.messages import (
+    STATUS_IDLE,
+    STATUS_IN_TRANSACTION,
+    build_own_statement,
+    finish_own_batch,
+)
 from tenantshift.gateway.data.session_state import list_statements
+from tenantshift.gateway.data.sql_text import list_statement_texts
 
 if TYPE_CHECKING:
     from tenantshift.gateway.data.session import Session
 
 RESET_TIMEOUT_SECONDS = 5.0
+LISTEN_OBSTACLE = "a LISTEN"
+"""A cutover can overcome this one, which is reported only if no other exists."""
 
 _TEMP_BUFFERS_CHECK = b"SET LOCAL temp_buffers TO 101;"
 """Fails once a temporary table has allocated the buffers, which no reset releases."""
@@ -67,4 +75,22 @@ async def read_session_state(session: "Session", backend: Backend, is_moving: bo
     if (findings.reads_sequences or state.scanner.reads_sequences) and not is_moving:
         return "a use of currval or lastval"
     obstacle = await state.read_from_backend(backend, session.statements, findings)
-    return obstacle or ("a LISTEN" if state.channels else "")
+    return obstacle or (LISTEN_OBSTACLE if state.channels else "")
+
+
+async def end_prologue(backend: Backend) -> bool:
+    """Roll back a transaction that has only run `BEGIN` and `SET`, and keep the backend."""
+    query = b"SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
+    messages = build_own_statement(query) + build_own_statement(b"ROLLBACK")
+    if await backend.run_batches(finish_own_batch(messages), 1):
+        raise BackendError(SqlState.ADMIN_SHUTDOWN, "the transaction had written")
+    backend.status = STATUS_IDLE
+    return False
+
+
+async def repeat_prologue(backend: Backend, prologue: list[bytes]) -> bool:
+    """Open the transaction that `end_prologue` has rolled back, and keep the backend."""
+    statements = (statement for text in prologue for statement in list_statement_texts(text))
+    await backend.run_batches(finish_own_batch(b"".join(map(build_own_statement, statements))), 1)
+    backend.status = STATUS_IN_TRANSACTION
+    return False

@@ -70,6 +70,11 @@ class AdvisoryLocks:
         rows = await self._server.fetch_rows(_HOLDERS_QUERY.format(**self._literals))
         return {LockHolder(*row) for row in rows}
 
+    async def has_endable_holder(self) -> bool:
+        """Return whether a session holds a lock that the cutover would end."""
+        literals = self._literals | {"may_end": f"(NOT {self._literals['may_end']})"}
+        return bool(await self._server.fetch_rows(_HOLDERS_QUERY.format(**literals)))
+
     async def find_prepared_transaction(self) -> str | None:
         """Describe one. It may hold advisory locks, and a cutover waits for it in any case."""
         query = PREPARED_TRANSACTIONS_QUERY.format(started_before="'infinity'", **self._literals)

@@ -8,11 +8,13 @@ from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.failover.primary_lease import PrimaryConfirmer
 from tenantshift.postgres.moves.driver import PostgresDriver
+from tenantshift.postgres.routing.listener_gate import ListenerGate
 from tenantshift.postgres.state.ownership import OWNER_EXPRESSION
 from tenantshift.postgres.state.pool_modes import STORED_MODE_EXPRESSION, PoolModes
 from tenantshift.protocol import postgres
 from tenantshift.protocol.errors import StaleEpochError, UnavailableError
 from tenantshift.protocol.gateways import (
+    GatewayAddress,
     GetLeaseDatabase,
     PoolMode,
     SetPoolMode,
@@ -49,6 +51,7 @@ class Directory:
         self._names = driver.names
         self._query_slots = asyncio.Semaphore(MAX_CONCURRENT_QUERIES)
         self.confirmer = PrimaryConfirmer(driver.server, driver.get_passwords)
+        self.listeners = ListenerGate(driver)
         self._pool_modes = pool_modes
         self._timeline_lock = asyncio.Lock()
         self._timeline_read_at = -math.inf
@@ -59,7 +62,7 @@ class Directory:
         return (await self.locate_with_pool_mode(request))[0]
 
     async def locate_with_pool_mode(
-        self, request: postgres.LocateDatabase
+        self, request: postgres.LocateDatabase, gateway: GatewayAddress | None = None
     ) -> tuple[postgres.OwnedLocation | Redirect, PoolMode]:
         copy = request.copy
         # The OID and the owner are the same before and after the activation.
@@ -70,6 +73,8 @@ class Directory:
         database = databases.get(copy)
         pool_mode = self._pool_modes.parse_mode(database.stored_pool_mode if database else None)
         await self._driver.wait_for_cutover(copy)
+        if self._ledger.state.get_role(copy) is CopyRole.ACTIVE:
+            await self.listeners.wait_for_listeners(copy, gateway)
         if redirect := self._ledger.find_redirect(copy.tenant, copy.epoch):
             return redirect, pool_mode
         self.require_active(copy)

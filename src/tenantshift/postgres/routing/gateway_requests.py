@@ -55,7 +55,7 @@ class GatewayRequests:
         query = LocateDatabase(
             copy, request.token, server=request.server, incarnation=request.incarnation
         )
-        reply, pool_mode = await self._directory.locate_with_pool_mode(query)
+        reply, pool_mode = await self._directory.locate_with_pool_mode(query, request.gateway)
         if isinstance(reply, Redirect):
             return reply
         return gateways.TenantLocation(reply.location, pool_mode)

@@ -22,7 +22,6 @@ from tenantshift.protocol.gateways import (
     ListGateways,
     ListQuotaHolders,
     LoginMethod,
-    PauseSessions,
     ProbeLogins,
     ProbeServer,
     RefreshTenant,
@@ -132,10 +131,12 @@ class GatewayClient:
                 f"the gateway at {gateway.sql} cannot follow a cutover: {error}"
             ) from None
 
-    async def pause_sessions(self, gateway: GatewayAddress, request: PauseSessions) -> bool | None:
-        """Return whether the tenant has no open transaction there, or None without a reply."""
+    async def try_call(
+        self, gateway: GatewayAddress, request: Request[ReplyT], duration_seconds: float
+    ) -> ReplyT | None:
+        """Return None if the reply to a request that takes `duration_seconds` is late or fails."""
         with contextlib.suppress(TenantshiftError):
-            timeout_seconds = request.timeout_seconds + PAUSE_REPLY_SECONDS
+            timeout_seconds = duration_seconds + PAUSE_REPLY_SECONDS
             return await self._network.call(gateway.rpc, request, timeout_seconds)
         return None
 

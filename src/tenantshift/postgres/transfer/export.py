@@ -10,8 +10,7 @@ import structlog
 
 from tenantshift.concurrency.tasks import gather_all, gather_pair
 from tenantshift.handoff.driver import ProgressCallback
-from tenantshift.postgres.fencing.advisory_locks import AdvisoryLocks
-from tenantshift.postgres.fencing.write_fence import Fence, compute_grace_seconds
+from tenantshift.postgres.fencing.write_fence import compute_grace_seconds
 from tenantshift.postgres.lifecycle.usage import MIN_TENANT_RATE
 from tenantshift.postgres.schema.analysis import SchemaCache
 from tenantshift.postgres.schema.properties import read_properties
@@ -21,7 +20,7 @@ from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSess
 from tenantshift.postgres.state.gateway_client import GatewayClient
 from tenantshift.postgres.transfer.catch_up import MIN_SLOT_WAIT_SECONDS, CatchUp
 from tenantshift.postgres.transfer.change_stream import ChangeStream
-from tenantshift.postgres.transfer.client_pause import check_locks_are_brief, pause_clients
+from tenantshift.postgres.transfer.client_pause import ClientPause
 from tenantshift.postgres.transfer.lock_watchdog import LockWatchdog
 from tenantshift.postgres.transfer.messages import (
     AwaitImports,
@@ -38,7 +37,6 @@ from tenantshift.postgres.transfer.work_gate import WorkGate
 from tenantshift.postgres.transfer.write_throttle import TenantThrottle
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import (
-    CutoverBlockedError,
     MoveWaitingError,
     NotPrimaryError,
     RefusedError,
@@ -108,7 +106,9 @@ class Export:
         self._server = context.server
         self._move = move
         self._database = database
-        self._locks = AdvisoryLocks(context.server, database, move.ends_blocking_sessions)
+        self._clients = ClientPause(
+            context.server, context.network, context.gateways, move, database
+        )
         self._grace_seconds = compute_grace_seconds(move)
         self._report_progress: ProgressCallback = lambda byte_count: None
         self._sender = StepSender(
@@ -137,9 +137,7 @@ class Export:
     async def catch_up(self, report_progress: ProgressCallback, suspends_work: bool = True) -> None:
         self._report_progress, self._may_cut_over = report_progress, suspends_work
         await self._wait_for_copy()
-        if blocker := await self._fence.find_long_transaction(self._grace_seconds):
-            raise CutoverBlockedError(f"the cutover waits, because {blocker}")
-        await check_locks_are_brief(self._locks, self._grace_seconds)
+        await self._clients.wait_for_clients(self._list_own_pids())
         self._copying = self._start_task(self._prepare_cutover(suspends_work))
         await self._wait_for_task(self._copying)
 
@@ -275,8 +273,6 @@ class Export:
         encoding = self._properties.client_encoding
         session = await self._server.open_session(self._database, encoding, **parameters)
         self._sessions.append(session)
-        own_pids, ends_sessions = [s.pid for s in self._sessions], self._move.ends_blocking_sessions
-        self._fence = Fence(self._server, self._database, own_pids, ends_sessions)
         await session.execute("SET lock_timeout = 0")  # The move's own timeouts apply.
         return session
 
@@ -304,16 +300,17 @@ class Export:
             self._gate.renew_cutover(self._move.target_copy)
         await self._catch_up.shorten_rounds()
 
+    def _list_own_pids(self) -> list[int]:
+        return [session.pid for session in self._sessions]
+
     async def _block_writes(self) -> None:
-        await pause_clients(
-            self._context.gateways, self._locks, self._move.source_copy, self._grace_seconds
-        )
+        listeners = await self._clients.pause_clients()
         await reach_task_failpoint("postgres.after_pause")
         try:
             await gather_all(
                 [
                     self._lock_cutover(),
-                    self._fence.block_writes(self._grace_seconds, awaits_lock=True),
+                    self._clients.block_writes(self._list_own_pids(), listeners),
                 ]
             )
         finally:
