@@ -192,8 +192,8 @@ class GetLoginFacts(ServerRequest[LoginFacts], frozen=True):
 class PrepareSessions(Request[bool], frozen=True):
     """Source to gateway, before a pause: hold the next reports, and read idle sessions' state.
 
-    The reply is whether the cutover should wait for a report. A hold ends by itself unless this
-    request is repeated.
+    The reply is whether the cutover should wait for a report, a cursor or a temporary object. A
+    hold ends by itself unless this request is repeated.
     """
 
     copy: CopyId
@@ -216,7 +216,7 @@ class PauseSessions(Request[PauseReply], frozen=True):
     copy: CopyId
     timeout_seconds: float
     admitted_pids: list[int]  # These backends' sessions may each start one more transaction.
-    max_pause_seconds: float = 0.0
+    max_pause_seconds: float = 0.0  # of an escalated move, which can exceed the gateway's own limit
 
 
 class EndSessions(Request[None], frozen=True):

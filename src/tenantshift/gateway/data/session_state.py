@@ -16,6 +16,10 @@ from tenantshift.gateway.data.messages import (
 )
 from tenantshift.gateway.data.sql_text import find_prepared_query
 from tenantshift.gateway.data.statements import MAX_STATEMENT_BYTES, StatementRegistry
+from tenantshift.gateway.interface import get_boot_time
+
+TRANSIENT_OBJECT_SECONDS = 10.0
+"""A cursor or temporary object that lasts longer counts as permanent, and holds no cutover."""
 
 # It precedes the probe's own `SET LOCAL search_path`. The defaults of a role or database are read
 # too, because a new backend would get their current values.
@@ -36,12 +40,13 @@ FROM unnest(string_to_array($1, ' ')) name, current_setting(name, true) value
 WHERE value IS NOT NULL
 UNION ALL SELECT 'role', 'role', current_setting('role')
 UNION ALL SELECT 'channel', name, '' FROM pg_listening_channels() name
-UNION ALL SELECT 'obstacle', 'a cursor WITH HOLD', '' FROM pg_cursors WHERE is_holdable
 UNION ALL SELECT 'obstacle', 'an advisory lock', '' WHERE EXISTS (
     SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid())
-UNION ALL SELECT 'obstacle', 'a temporary object', '' WHERE pg_my_temp_schema() <> 0 AND EXISTS (
-    SELECT FROM pg_depend
-    WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema())
+UNION ALL SELECT 'transient', 'a cursor WITH HOLD', extract(epoch FROM min(creation_time))::text
+FROM pg_cursors WHERE is_holdable HAVING count(*) > 0
+UNION ALL SELECT 'transient', 'a temporary object', min(objid)::text FROM pg_depend
+WHERE pg_my_temp_schema() <> 0 AND refclassid = 'pg_namespace'::regclass
+    AND refobjid = pg_my_temp_schema() HAVING count(*) > 0
 """ % (_STATEMENTS_QUERY,)
 _ASSIGNMENT = b"SELECT pg_catalog.set_config($1, $2, false)"
 _CONDITIONAL_ASSIGNMENT = (
@@ -91,6 +96,8 @@ class SessionState:
     def __init__(self) -> None:
         self.scanner = RequestScanner()
         self.channels: list[bytes] = []
+        self._transient_objects: dict[bytes, bytes] = {}  # the oldest one's identity, by kind
+        self._transient_since = 0.0
         self._assignments = b""  # the messages that restore the settings
 
     async def read_from_backend(
@@ -118,7 +125,16 @@ class SessionState:
         )
         if not statements.is_complete:
             return "a prepared statement that is too large, or whose text is ambiguous"
-        return next((name.decode() for name in rows[b"obstacle"]), "")
+        objects = {} if rows[b"obstacle"] else rows[b"transient"]
+        if not objects.items() & self._transient_objects.items():
+            self._transient_since = get_boot_time()
+        self._transient_objects = objects
+        return next((name.decode() for name in rows[b"obstacle"] | objects), "")
+
+    def has_transient_objects(self) -> bool:
+        """Return whether a cutover should wait for a cursor or a temporary object to go."""
+        age_seconds = get_boot_time() - self._transient_since
+        return bool(self._transient_objects) and age_seconds < TRANSIENT_OBJECT_SECONDS
 
     def build_assignments(self) -> bytes:
         """Return the messages that give a new backend the settings, the role and the channels."""

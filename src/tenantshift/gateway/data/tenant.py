@@ -15,6 +15,7 @@ from tenantshift.gateway.data.listeners import Listeners
 from tenantshift.gateway.data.login import Login
 from tenantshift.gateway.data.pools import Pool
 from tenantshift.gateway.data.reports import ReportHold
+from tenantshift.gateway.data.session_state import TRANSIENT_OBJECT_SECONDS
 from tenantshift.gateway.data.throttle import WriteThrottle
 from tenantshift.gateway.interface import Admission, TenantTarget, get_boot_time
 from tenantshift.protocol.gateways import PoolMode, PrepareSessions, ThrottleWrites
@@ -42,6 +43,16 @@ def _is_same_primary(old: DatabaseLocation, new: DatabaseLocation) -> bool:
     return is_same_copy and old.timeline in (0, new.timeline)
 
 
+async def _release_backends(
+    sessions: Collection["Session"], deadline: float, is_moving: bool
+) -> bool:
+    """Probe those of `sessions` that are idle, and return whether there were any."""
+    idle_sessions = [session for session in sessions if session.is_reclaimable(is_moving)]
+    if releases := [session.release_backend(is_moving) for session in idle_sessions]:
+        await asyncio.wait(releases, timeout=deadline - get_boot_time())
+    return bool(releases)
+
+
 class Tenant:
     def __init__(self, context: Context, name: str) -> None:
         self.name = name
@@ -63,7 +74,7 @@ class Tenant:
         self._closed_pools: list[Pool] = []
         self._admissions: dict[tuple[str, str, bool], asyncio.Task[Admission]] = {}
         self._stalled_sessions: set[Session] = set()
-        self._admitted_at = 0.0
+        self._admitted_at = self._first_prepared_at = self._prepared_at = 0.0
         self._has_admitted_sequence_reads = False
 
     def list_backends(self) -> Iterator[Backend]:
@@ -146,8 +157,17 @@ class Tenant:
             if should_wait or request.lock_holder_pids:
                 return should_wait
         # Sessions that stay idle then need no probe in the pause, and the code has been scanned.
-        await self.release_backends(get_boot_time() + PREPARATION_SECONDS, is_moving=False)
-        return False
+        now = get_boot_time()
+        if now - self._prepared_at > TRANSIENT_OBJECT_SECONDS:
+            self._first_prepared_at = now
+        self._prepared_at = now
+        sessions = self._list_transient_sessions() or self.sessions
+        await _release_backends(sessions, now + PREPARATION_SECONDS, is_moving=False)
+        is_late = now - self._first_prepared_at > 2 * TRANSIENT_OBJECT_SECONDS
+        return bool(self._list_transient_sessions()) and not is_late
+
+    def _list_transient_sessions(self) -> list["Session"]:
+        return [item for item in self.sessions if item.state and item.state.has_transient_objects()]
 
     def _release_reports(self) -> None:
         if self.reports:
@@ -185,8 +205,15 @@ class Tenant:
                 return False
             await self._admit_sequence_reads()
             while await self._wait_until_idle(deadline):
-                if not await self.release_backends(deadline, is_moving=True):
+                if await _release_backends(self.sessions, deadline, is_moving=True):
+                    continue
+                if not (transient_sessions := self._list_transient_sessions()):
                     return True
+                if get_boot_time() >= deadline:
+                    break
+                for session in transient_sessions:
+                    session.admit_transaction()
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
             return False
         finally:
             self.is_draining = False
@@ -204,13 +231,6 @@ class Tenant:
             return False
         await self.listeners.drain_sessions(sessions)
         return True
-
-    async def release_backends(self, deadline: float, is_moving: bool) -> bool:
-        """Probe the idle sessions, and return whether there were any."""
-        sessions = [session for session in self.sessions if session.is_reclaimable(is_moving)]
-        if releases := [session.release_backend(is_moving) for session in sessions]:
-            await asyncio.wait(releases, timeout=deadline - get_boot_time())
-        return bool(releases)
 
     async def _wait_until_idle(self, deadline: float) -> bool:
         while self.listeners.is_subscribing or any(item.is_busy() for item in self.sessions):

@@ -155,9 +155,9 @@ class ClientPause:
         addresses = self._gateways.list_serving_gateways(copy)
         admitted_pids: list[int] = []
         step_seconds = min(STEP_SECONDS, grace_seconds)
+        max_pause_seconds = self._move.max_write_pause_ms / 1000 if self._move.is_escalated else 0
         await locks.end_waiters()
         while addresses:
-            max_pause_seconds = self._move.max_write_pause_ms / 1000
             request = PauseSessions(copy, step_seconds, admitted_pids, max_pause_seconds)
             calls = (self._gateways.try_call(item, request, step_seconds) for item in addresses)
             results = zip(addresses, await gather_all(calls), strict=True)

@@ -6,7 +6,10 @@ import random
 import psycopg
 import pytest
 
+from tenantshift.gateway.data import session_state
 from tenantshift.gateway.data import tenant as tenant_module
+from tenantshift.protocol.gateways import PrepareSessions
+from tenantshift.protocol.types import CopyId
 from tests.postgres.support.connections import fetch_value
 from tests.postgres.support.data_plane import (
     FLUSH,
@@ -155,8 +158,9 @@ def test_function_that_is_created_after_a_transfer_is_scanned(proxy):
     ids=["table", "cursor", "lock", "seed", "computed name", "PREPARE", "dynamic SQL"],
 )
 def test_session_with_other_state_keeps_its_backend_until_a_cutover_ends_it(
-    proxy, definition, statement, reason
+    proxy, monkeypatch, definition, statement, reason
 ):
+    monkeypatch.setattr(session_state, "TRANSIENT_OBJECT_SECONDS", 0)
     tenant, client = connect_session(proxy, definition)
     client.execute(statement)
     pid = fetch_value(client, PID_QUERY)
@@ -174,6 +178,20 @@ def test_session_is_transferred_once_its_other_state_is_gone(proxy):
     client.execute("DROP TABLE draft; SELECT pg_advisory_unlock(1); SET app.user_id = 42")
     assert reclaim_backend(proxy)
     assert fetch_value(client, READ_USER) == "42"
+
+
+def test_pause_lets_a_client_finish_its_cursor(proxy, executor, monkeypatch):
+    """Django's `iterator()` uses one outside a transaction."""
+    monkeypatch.setattr(session_state, "TRANSIENT_OBJECT_SECONDS", 600)
+    tenant, client = connect_session(proxy)
+    client.execute("DECLARE rows CURSOR WITH HOLD FOR SELECT generate_series(1, 2)")
+    assert proxy.call("prepare_pause", PrepareSessions(CopyId(tenant, 1), []))
+    assert not proxy.call("pause_tenant", tenant, 0.1)
+    cutover = executor.submit(proxy.transfer_sessions, tenant)
+    assert [fetch_value(client, "FETCH rows") for _ in range(2)] == [1, 2]
+    client.execute("CLOSE rows")
+    cutover.result()
+    assert fetch_value(client, "SELECT 3") == 3
 
 
 def test_session_keeps_its_backend_if_the_cutover_is_called_off(proxy):
