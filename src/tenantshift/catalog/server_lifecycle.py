@@ -150,6 +150,18 @@ def remove_server(
         return
     server, capacity = read_server(transaction, name)
     _check_incarnation(server, incarnation)
+    check_removable(server, capacity, resolved_move_ids)
+    transaction.put(REMOVED_SERVERS[name], replace(server, version=capacity.version))
+    transaction.delete_all([SERVERS[name], CAPACITIES[name]])
+    if entry := transaction.get(ROSTER[name]):  # A loss also covers an absent namesake.
+        server_ids = list(entry) if server.is_lost else [server.server_id]
+        transaction.put(ROSTER[name], mark_removed(entry, server_ids))
+
+
+def check_removable(
+    server: ServerRecord, capacity: CapacityRecord, resolved_move_ids: Collection[str]
+) -> None:
+    name = server.name
     if capacity.placement_count:
         raise RefusedError(
             f"server {name} has {capacity.placement_count} tenants; "
@@ -166,11 +178,6 @@ def remove_server(
             raise RefusedError(f"server {name} takes part in {workflow_id}; wait for it to finish")
     if not server.is_lost and (server.repair_requested_at is not None or server.tenant_problems):
         raise build_kept_copies_error(name)
-    transaction.put(REMOVED_SERVERS[name], replace(server, version=capacity.version))
-    transaction.delete_all([SERVERS[name], CAPACITIES[name]])
-    if entry := transaction.get(ROSTER[name]):  # A loss also covers an absent namesake.
-        server_ids = list(entry) if server.is_lost else [server.server_id]
-        transaction.put(ROSTER[name], mark_removed(entry, server_ids))
 
 
 def build_kept_copies_error(name: str) -> RefusedError:

@@ -30,10 +30,11 @@ logger = structlog.get_logger()
 
 
 async def remove_server(core: OrchestratorCore, name: str, incarnation: int) -> None:
-    if (server := core.fleet.servers.get(name)) and core.fleet.is_available(server):
-        await transfer_deletion_evidence(core, server)
     moves = (await core.catalog.read_table(OPEN_MOVES)).values()
     resolved = {move.id for move in moves if await _is_resolved(core, name, move)}
+    if (server := core.fleet.servers.get(name)) and core.fleet.is_available(server):
+        server_lifecycle.check_removable(server, core.fleet.get_capacity(name), resolved)
+        await transfer_deletion_evidence(core, server)
     remove = partial(
         server_lifecycle.remove_server,
         name=name,
