@@ -244,6 +244,15 @@ def format_move_cost(result: Result) -> str:
     return f"CPU per move: {total:.2f} s without the control plane and Patroni; {parts}"
 
 
+def format_steal(result: Result) -> str:
+    shares = [
+        measure_usage(machine, result.started_at, result.finished_at)["steal"]
+        / (machine.core_count * result.duration_seconds)
+        for machine in result.machines
+    ]
+    return f"stolen CPU time: median {statistics.median(shares):.0%}, worst {max(shares):.0%}"
+
+
 def format_rates(result: Result) -> str:
     rates = [
         len(moves) / IntervalSet((m.started_at, m.switched_at) for m in moves).duration_seconds

@@ -4,7 +4,9 @@ import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterator
+from typing import NamedTuple
 
+from benchmarks.postgres_rebuild.intervals import IntervalSet
 from benchmarks.postgres_rebuild.result import Result, TimedMove
 from benchmarks.postgres_rebuild.traffic import Request
 from benchmarks.rebuild.result import MAX_LATENCY_RATIO, MAX_PAUSE_MS, MAX_PAUSE_P99_MS
@@ -17,7 +19,8 @@ MIN_WRITE_COUNT = 20
 MIN_GOODPUT = 0.8
 MAX_IMBALANCE = 0.1
 SECONDS_AFTER_SWITCH = 1.0
-LISTED_RATIO_COUNT = 6
+LISTED_RATIO_COUNT = 4
+MAX_COMPARED_SERVER_COUNT = 12
 
 
 def _is_near_cutover(request: Request, move: TimedMove) -> bool:
@@ -49,28 +52,56 @@ def _measure_idle_p99_ms(latencies: list[float]) -> float:
     return statistics.median(summarize_durations(window).p99_ms for window in windows)
 
 
-def compare_latencies(result: Result) -> tuple[dict[str, float], dict[str, float]]:
-    """Returns each server's idle p99 in ms, and its p99 ratio as a source and as a target.
+class LatencyComparison(NamedTuple):
+    """The ratios are by server and role. Only `idle_ratios` decides the guard.
 
-    A server that was empty before the rebuild is compared with the median server.
+    `concurrent_ratios` compares with the median server that had no move at the same time, so a
+    stall of the client or of the gateway's machine does not change it.
     """
+
+    idle_p99_ms: dict[str, float]
+    idle_ratios: dict[str, float]
+    concurrent_ratios: dict[str, float]
+
+
+def compare_latencies(result: Result) -> LatencyComparison:
+    """A server that was empty before the rebuild is compared with the median idle server."""
     requests = group_stationary_requests(result)
-    idle_p99_ms, ratios = {}, {}
+    comparison = LatencyComparison({}, {}, {})
+    roles = {role: result.list_role_intervals(role) for role in ("source", "target")}
+    quiet_requests = {}
     for server, items in requests.items():
         idle = [
-            item.latency_seconds
-            for item in items
-            if result.idle_since <= item.due_at < result.started_at
+            i.latency_seconds for i in items if result.idle_since <= i.due_at < result.started_at
         ]
         if len(idle) >= MIN_REQUEST_COUNT:
-            idle_p99_ms[server] = _measure_idle_p99_ms(idle)
-    for role in ("source", "target") if idle_p99_ms else ():
-        for server, intervals in result.list_role_intervals(role).items():
-            busy = [item.latency_seconds for item in requests[server] if item.due_at in intervals]
-            if len(busy) >= MIN_REQUEST_COUNT:
+            comparison.idle_p99_ms[server] = _measure_idle_p99_ms(idle)
+        as_source, as_target = (intervals.get(server, ()) for intervals in roles.values())
+        if len(quiet_requests) < MAX_COMPARED_SERVER_COUNT:
+            quiet_requests[server] = [
+                i for i in items if i.due_at not in as_source and i.due_at not in as_target
+            ]
+    for role, intervals_by_server in roles.items() if comparison.idle_p99_ms else ():
+        for server, intervals in intervals_by_server.items():
+            if p99_ms := _measure_p99_ms(requests[server], intervals):
+                name, idle_p99_ms = f"{server} as {role}", comparison.idle_p99_ms
                 base_ms = idle_p99_ms.get(server, statistics.median(idle_p99_ms.values()))
-                ratios[f"{server} as {role}"] = summarize_durations(busy).p99_ms / base_ms
-    return idle_p99_ms, ratios
+                comparison.idle_ratios[name] = p99_ms / base_ms
+                others = (_measure_p99_ms(items, intervals) for items in quiet_requests.values())
+                if others_ms := list(filter(None, others)):
+                    comparison.concurrent_ratios[name] = p99_ms / statistics.median(others_ms)
+    return comparison
+
+
+def _measure_p99_ms(requests: list[Request], intervals: IntervalSet) -> float | None:
+    latencies = [request.latency_seconds for request in requests if request.due_at in intervals]
+    return summarize_durations(latencies).p99_ms if len(latencies) >= MIN_REQUEST_COUNT else None
+
+
+def _format_ratios(ratios: dict[str, float]) -> str:
+    worst = sorted(ratios, key=ratios.__getitem__, reverse=True)[:LISTED_RATIO_COUNT]
+    listed = ", ".join(f"{name} {ratios[name]:.2f}" for name in worst)
+    return f"median {statistics.median(ratios.values()):.2f}; {listed}"
 
 
 def measure_goodputs(result: Result) -> Iterator[float]:
@@ -114,8 +145,7 @@ def _format_pauses(result: Result) -> Iterator[str]:
 
 def format_guards(result: Result) -> list[str]:
     """Returns the measurements, and then one `guard` line for each guard."""
-    idle_p99_ms, ratios = compare_latencies(result)
-    worst = sorted(ratios, key=ratios.__getitem__, reverse=True)[:LISTED_RATIO_COUNT]
+    idle_p99_ms, ratios, concurrent_ratios = compare_latencies(result)
     imbalances = measure_imbalances(result)
     lines = [
         "largest deviation from the mean: "
@@ -124,10 +154,11 @@ def format_guards(result: Result) -> list[str]:
     ]
     if ratios:
         lines.append(
-            f"stationary p99 ratios: median {statistics.median(ratios.values()):.2f}; "
-            + ", ".join(f"{name} {ratios[name]:.2f}" for name in worst)
-            + f"; idle p99: {min(idle_p99_ms.values()):.1f} to {max(idle_p99_ms.values()):.1f} ms"
+            f"stationary p99 ratios: {_format_ratios(ratios)}; "
+            f"idle p99: {min(idle_p99_ms.values()):.1f} to {max(idle_p99_ms.values()):.1f} ms"
         )
+    if concurrent_ratios:
+        lines.append(f"against servers without a move: {_format_ratios(concurrent_ratios)}")
     is_held = max(ratios.values(), default=math.inf) <= MAX_LATENCY_RATIO
     lines += [_format_guard(f"stationary p99 <= {MAX_LATENCY_RATIO}x", is_held)]
     if goodputs := list(measure_goodputs(result)):
