@@ -1,10 +1,13 @@
 """Checks a run against the guards: write pause, goodput, other tenants' latency and balance."""
 
+import itertools
 import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
+
+import numpy as np
 
 from benchmarks.postgres_rebuild.intervals import IntervalSet
 from benchmarks.postgres_rebuild.result import Result, TimedMove
@@ -20,29 +23,38 @@ MIN_GOODPUT = 0.8
 MAX_IMBALANCE = 0.1
 SECONDS_AFTER_SWITCH = 1.0
 LISTED_RATIO_COUNT = 4
-MAX_COMPARED_SERVER_COUNT = 12
+_REQUEST_TYPE = [("due_at", float), ("latency", float)]
 
 
-def _is_near_cutover(request: Request, move: TimedMove) -> bool:
+def _get_cutover_interval(move: TimedMove) -> tuple[float, float]:
     lead_seconds = SECONDS_BEFORE_CUTOVER + (move.reported_pause_ms or 0) / 1000
-    return -lead_seconds <= request.due_at - move.switched_at <= SECONDS_AFTER_SWITCH
+    return move.switched_at - lead_seconds, move.switched_at + SECONDS_AFTER_SWITCH
 
 
-def group_stationary_requests(result: Result) -> dict[str, list[Request]]:
+def _select_requests(requests: np.ndarray, intervals: IntervalSet, is_inside=True) -> np.ndarray:
+    return requests[intervals.build_mask(requests["due_at"]) == is_inside]
+
+
+def group_stationary_requests(result: Result) -> dict[str, np.ndarray]:
     """Returns the requests by server and due time, except those around their tenant's cutover.
 
     A tenant counts as stationary while it is copied. Otherwise a source whose tenants are all
     staged at once would have no request to check.
     """
-    moves_by_tenant = result.group_moves("tenant")
-    groups = defaultdict[str, list[Request]](list)
-    for request in sorted(result.requests, key=lambda request: request.due_at):
-        moves = moves_by_tenant[request.tenant]
-        if not any(_is_near_cutover(request, move) for move in moves):
-            targets = [move.target for move in moves if move.switched_at < request.due_at]
-            server = targets[-1] if targets else result.first_placements[request.tenant]
-            groups[server].append(request)
-    return groups
+    rows_by_tenant = defaultdict[str, list[tuple[float, float]]](list)
+    for request in result.requests:
+        rows_by_tenant[request.tenant].append((request.due_at, request.latency_seconds))
+    moves_by_tenant, groups = result.group_moves("tenant"), defaultdict[str, list](list)
+    for tenant, rows in rows_by_tenant.items():
+        moves = moves_by_tenant[tenant]
+        cutovers = IntervalSet(map(_get_cutover_interval, moves))
+        requests = _select_requests(np.array(rows, _REQUEST_TYPE), cutovers, is_inside=False)
+        servers = [result.first_placements[tenant], *(move.target for move in moves)]
+        times = [-math.inf, *(move.switched_at for move in moves), math.inf]
+        for server, interval in zip(servers, itertools.pairwise(times), strict=True):
+            groups[server].append(_select_requests(requests, IntervalSet([interval])))
+    merged = {server: np.concatenate(parts) for server, parts in groups.items()}
+    return {server: items[items["due_at"].argsort()] for server, items in merged.items()}
 
 
 def _measure_idle_p99_ms(latencies: list[float]) -> float:
@@ -71,16 +83,12 @@ def compare_latencies(result: Result) -> LatencyComparison:
     roles = {role: result.list_role_intervals(role) for role in ("source", "target")}
     quiet_requests = {}
     for server, items in requests.items():
-        idle = [
-            i.latency_seconds for i in items if result.idle_since <= i.due_at < result.started_at
-        ]
+        idle = _select_requests(items, IntervalSet([(result.idle_since, result.started_at)]))
         if len(idle) >= MIN_REQUEST_COUNT:
-            comparison.idle_p99_ms[server] = _measure_idle_p99_ms(idle)
-        as_source, as_target = (intervals.get(server, ()) for intervals in roles.values())
-        if len(quiet_requests) < MAX_COMPARED_SERVER_COUNT:
-            quiet_requests[server] = [
-                i for i in items if i.due_at not in as_source and i.due_at not in as_target
-            ]
+            comparison.idle_p99_ms[server] = _measure_idle_p99_ms(idle["latency"].tolist())
+        quiet_requests[server] = items
+        for intervals in (item[server] for item in roles.values() if server in item):
+            quiet_requests[server] = _select_requests(quiet_requests[server], intervals, False)
     for role, intervals_by_server in roles.items() if comparison.idle_p99_ms else ():
         for server, intervals in intervals_by_server.items():
             if p99_ms := _measure_p99_ms(requests[server], intervals):
@@ -93,9 +101,11 @@ def compare_latencies(result: Result) -> LatencyComparison:
     return comparison
 
 
-def _measure_p99_ms(requests: list[Request], intervals: IntervalSet) -> float | None:
-    latencies = [request.latency_seconds for request in requests if request.due_at in intervals]
-    return summarize_durations(latencies).p99_ms if len(latencies) >= MIN_REQUEST_COUNT else None
+def _measure_p99_ms(requests: np.ndarray, intervals: IntervalSet) -> float | None:
+    latencies = _select_requests(requests, intervals)["latency"]
+    if len(latencies) < MIN_REQUEST_COUNT:
+        return None
+    return float(np.percentile(latencies, 99, method="inverted_cdf")) * 1000
 
 
 def _format_ratios(ratios: dict[str, float]) -> str:

@@ -3,6 +3,8 @@
 import bisect
 from collections.abc import Iterable
 
+import numpy as np
+
 
 class IntervalSet:
     def __init__(self, intervals: Iterable[tuple[float, float]] = ()) -> None:
@@ -15,6 +17,9 @@ class IntervalSet:
 
     def __contains__(self, time: float) -> bool:
         return bisect.bisect(self._boundaries, time) % 2 == 1
+
+    def build_mask(self, times: np.ndarray) -> np.ndarray:
+        return np.searchsorted(self._boundaries, times, side="right") % 2 == 1
 
     @property
     def duration_seconds(self) -> float:
