@@ -16,6 +16,7 @@ from tenantshift.verification.endpoints import read_endpoints
 from tenantshift.verification.faults.harness import FaultHarness, HarnessSettings
 from tenantshift.verification.faults.injector import Fault, FaultRole
 from tenantshift.verification.faults.results import FaultResult
+from tenantshift.verification.faults.staging import StagingStep
 from tenantshift.verification.history import History, read_records
 from tenantshift.verification.polling import retry_while_unavailable
 from tenantshift.verification.recording import Recording
@@ -52,8 +53,17 @@ def inject_faults(
     seed: int = 0,
     driver: Literal["standin", "postgres"] = "standin",
     catalog: Literal["etcd", "sqlite"] = "etcd",
-    fault: Annotated[list[Fault] | None, typer.Option(help="Repeatable. Default: all.")] = None,
+    fault: Annotated[
+        list[Fault] | None, typer.Option(help="Repeatable. Default: all but power_loss.")
+    ] = None,
     role: Annotated[list[FaultRole] | None, typer.Option(help="Repeatable. Default: all.")] = None,
+    staging_step: Annotated[
+        list[StagingStep] | None,
+        typer.Option(help="Repeatable. Inject each fault into a server in this step of staging."),
+    ] = None,
+    rebuilt_version: Annotated[
+        int, typer.Option(min=15, help="PostgreSQL version after a rebuild with --staging-step.")
+    ] = 15,
     round_count: Count = 1,
     fault_seconds: Annotated[
         float, typer.Option(min=0, help="Time until the repair. From 15, `status` is checked.")
@@ -66,11 +76,17 @@ def inject_faults(
     requests_per_second: Rate = 150,
 ) -> None:
     """Start a fleet, rebuild it under load while injecting faults, and check every promise."""
-    faults = fault or list(Fault)
+    faults = fault or [item for item in Fault if item is not Fault.POWER_LOSS]
+    if driver != "postgres" and (staging_step or Fault.POWER_LOSS in faults):
+        raise typer.BadParameter("--staging-step and power_loss require --driver postgres")
     privileged_faults = ", ".join(item for item in faults if item.requires_isolation)
     if privileged_faults and (os.geteuid() != 0 or shutil.which("nft") is None):
         raise typer.BadParameter(
             f"{privileged_faults} require root and nftables: select others with --fault"
+        )
+    if Fault.POWER_LOSS in faults and (os.geteuid() != 0 or privileged_faults):
+        raise typer.BadParameter(
+            "power_loss requires root, and cannot be combined with partitions or full_disk"
         )
     settings = HarnessSettings(
         seed=seed,
@@ -78,6 +94,8 @@ def inject_faults(
         catalog=catalog,
         faults=faults,
         roles=role or list(FaultRole),
+        staging_steps=staging_step or [],
+        rebuilt_version=rebuilt_version,
         round_count=round_count,
         fault_seconds=fault_seconds,
         overlap_count=overlap_count,

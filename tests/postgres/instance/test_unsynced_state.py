@@ -7,6 +7,7 @@ import contextlib
 
 import pytest
 
+from tenantshift.verification.faults.power_loss import cut_power, mount_volatile_disks
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import (
     connect_to_instance,
@@ -20,7 +21,6 @@ from tests.postgres.support.connections import (
     wait_for_standbys,
 )
 from tests.postgres.support.patroni import find_postmaster
-from tests.postgres.support.power_loss import cut_power, mount_volatile_disks
 from tests.postgres.support.unsynced import (
     read_fsync_settings,
     request_durable,
@@ -44,7 +44,10 @@ def run_cluster(create_cluster, replica_count=1, has_volatile_disks=False, **ove
         **overrides,
     )
     names = [f"{TARGET}-postgres-{index}" for index in range(replica_count)]
-    with mount_volatile_disks(cluster, names if has_volatile_disks else []), cluster:
+    with (
+        mount_volatile_disks(cluster.state_directory, names if has_volatile_disks else []),
+        cluster,
+    ):
         yield cluster
 
 

@@ -5,16 +5,17 @@ import itertools
 import json
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
 
 from tenantshift.verification.checks.violation import Promise, Violation
-from tenantshift.verification.cluster import LocalCluster, SeededTenant
+from tenantshift.verification.cluster import DEFAULT_EXECUTABLE, LocalCluster, SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.faults.injector import Fault, FaultInjector, FaultRole, is_applicable
 from tenantshift.verification.faults.isolation import Isolation, enter_private_namespaces
+from tenantshift.verification.faults.power_loss import mount_volatile_disks
 from tenantshift.verification.faults.results import (
     FaultResult,
     assign_outages,
@@ -24,6 +25,7 @@ from tenantshift.verification.faults.results import (
     list_failovers,
 )
 from tenantshift.verification.faults.rolling_rebuild import RollingRebuild
+from tenantshift.verification.faults.staging import StagingStep, hold_staging_step
 from tenantshift.verification.faults.status import MAX_UNREPORTED_SECONDS, check_fault_reported
 from tenantshift.verification.process import ClusterProcess
 from tenantshift.verification.recording import Recording
@@ -32,6 +34,9 @@ from tenantshift.verification.routes import check_cached_routes
 from tenantshift.verification.workload import Workload
 
 SERVERS = ("db-0", "db-1", "db-2", "db-3")
+_INSTANCE_NAMES = [f"{server}-postgres-{index}" for server in SERVERS for index in range(3)]
+_HOOK_NAME = "reinstall"
+_REINSTALL = str(DEFAULT_EXECUTABLE), "server", "reinstall"
 _SECONDS_BETWEEN_FAULTS = 1.5
 _MEAN_OVERLAP_DELAY_SECONDS = 0.5
 # Large values make the log wrap around, so that faults also hit checkpoints and compactions.
@@ -42,13 +47,18 @@ _RESPONSE_PROBE_FRACTION = 0.2
 
 
 class HarnessSettings(msgspec.Struct, frozen=True, kw_only=True):
-    """Each round injects each of `faults` into each of `roles` once, in random order."""
+    """Each round injects each of `faults` into each of `roles` once, in random order.
+
+    With `staging_steps`, it does so in each of those steps, on the server that is staging.
+    """
 
     seed: int
     driver: str
     catalog: str
     faults: list[Fault]
     roles: list[FaultRole]
+    staging_steps: list[StagingStep]
+    rebuilt_version: int  # of PostgreSQL, with `staging_steps`
     round_count: int
     fault_seconds: float
     overlap_count: int
@@ -64,7 +74,8 @@ class FaultHarness:
         self._settings = settings
         self._print_progress = print_progress
         self._random = random.Random(settings.seed)
-        fleet = {
+        self._failpoint_directory = directory.resolve() / "failpoints"
+        fleet: dict[str, object] = {
             "catalog": settings.catalog,
             "gateway": {"default_pool_mode": "transaction"},
             "server_defaults": {
@@ -74,6 +85,15 @@ class FaultHarness:
             },
             "servers": [{"name": name} for name in SERVERS],
         }
+        if settings.staging_steps:  # Only a server that an erasing hook has built turns fsync off.
+            self._failpoint_directory.mkdir()
+            fleet |= {
+                "failpoint_directory": str(self._failpoint_directory),
+                "hooks": {
+                    _HOOK_NAME: [*_REINSTALL, f"--postgres-version={settings.rebuilt_version}"]
+                },
+                "erasing_hooks": [_HOOK_NAME],
+            }
         self._cluster = LocalCluster(directory, fleet)
         self._tenants = [
             SeededTenant(f"tenant-{index}", server, settings.file_count, settings.file_count * 2000)
@@ -86,7 +106,9 @@ class FaultHarness:
         requires_isolation = any(fault.requires_isolation for fault in self._settings.faults)
         if requires_isolation:
             enter_private_namespaces()
-        with self._cleanup, self._cluster as cluster:
+        names = _INSTANCE_NAMES if Fault.POWER_LOSS in self._settings.faults else []
+        disks = mount_volatile_disks(self._cluster.state_directory, names)
+        with disks, self._cleanup, self._cluster as cluster:
             injector = self._create_injector(requires_isolation)
             cluster.seed_tenants(self._tenants)
             if Fault.OVERLOAD in self._settings.faults:
@@ -146,20 +168,26 @@ class FaultHarness:
             request_timeout_seconds=_REQUEST_TIMEOUT_SECONDS,
             seed=settings.seed,
         )
+        steps: Sequence[StagingStep | None] = settings.staging_steps or [None]
         cases = [
-            (fault, role)
-            for fault, role in itertools.product(settings.faults, settings.roles)
+            (fault, role, step)
+            for fault, role, step in itertools.product(settings.faults, settings.roles, steps)
             if is_applicable(fault, role, settings.driver)
         ] * settings.round_count
         self._random.shuffle(cases)
-        rebuild = RollingRebuild(cluster.create_admin_client(), SERVERS)
+        rebuild = RollingRebuild(
+            cluster.create_admin_client(),
+            SERVERS,
+            hook=_HOOK_NAME if settings.staging_steps else None,
+        )
         recording = Recording(cluster.get_endpoints(), workload, cluster.directory / "history")
         results = []
         with recording:
             with rebuild.keep_running():
-                for number, (fault, role) in enumerate(cases, start=1):
-                    self._print_progress(f"fault {number} of {len(cases)}: {fault} {role}")
-                    results.append(self._run_fault(injector, rebuild, fault, role))
+                for number, (fault, role, step) in enumerate(cases, start=1):
+                    description = f"{fault} {role} {step or ''}".strip()
+                    self._print_progress(f"fault {number} of {len(cases)}: {description}")
+                    results.append(self._run_fault(injector, rebuild, fault, role, step))
             self._violations += rebuild.wait_for_completion()
         if (
             rebuild.catalog_recovery_count
@@ -170,18 +198,42 @@ class FaultHarness:
             self._violations.append(Violation(Promise.TERMINATION, message))
         return recording, results
 
-    def _run_fault(
-        self, injector: FaultInjector, rebuild: RollingRebuild, fault: Fault, role: FaultRole
-    ) -> FaultResult:
+    @contextlib.contextmanager
+    def _choose_moment(
+        self,
+        injector: FaultInjector,
+        rebuild: RollingRebuild,
+        fault: Fault,
+        role: FaultRole,
+        step: StagingStep | None,
+    ) -> Iterator[ClusterProcess]:
+        """Yields the process to fail, while its server takes part in a move or is in `step`."""
+        if step is not None:
+            with hold_staging_step(self._cluster, self._failpoint_directory, step) as server:
+                process = injector.choose_process(role, server)
+                injector.prepare_fault(fault, process)
+                yield process
+            return
         process = injector.choose_process(role)
         injector.prepare_fault(fault, process)
         time.sleep(self._random.uniform(0.5, 1.5) * _SECONDS_BETWEEN_FAULTS)
         self._cluster.wait_until_in_sync()
         rebuild.wait_for_move(process.server)
-        initial_servers = self._cluster.get_servers()
-        overlapping_faults = self._choose_overlapping_faults(process)
+        yield process
+
+    def _run_fault(
+        self,
+        injector: FaultInjector,
+        rebuild: RollingRebuild,
+        fault: Fault,
+        role: FaultRole,
+        step: StagingStep | None,
+    ) -> FaultResult:
         with contextlib.ExitStack() as active_faults:
-            active_faults.enter_context(injector.inject_fault(fault, process))
+            with self._choose_moment(injector, rebuild, fault, role, step) as process:
+                initial_servers = self._cluster.get_servers()
+                overlapping_faults = self._choose_overlapping_faults(process)
+                active_faults.enter_context(injector.inject_fault(fault, process))
             for overlapping in overlapping_faults:
                 time.sleep(self._random.expovariate(1 / _MEAN_OVERLAP_DELAY_SECONDS))
                 self._print_progress("  overlapping: {} {}".format(*overlapping))

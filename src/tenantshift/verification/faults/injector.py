@@ -12,6 +12,7 @@ from tenantshift.verification.cluster import LocalCluster, SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.faults.isolation import Isolation
 from tenantshift.verification.faults.overload import OverloadInjector
+from tenantshift.verification.faults.power_loss import cut_power
 from tenantshift.verification.process import ClusterProcess
 
 _REFILL_INTERVAL_SECONDS = 0.5
@@ -27,10 +28,18 @@ class Fault(StrEnum):
     FULL_DISK = "full_disk"
     CORRUPT_FILE = "corrupt_file"
     OVERLOAD = "overload"
+    POWER_LOSS = "power_loss"
+    """Of a PostgreSQL standby, or of a primary and all its standbys."""
 
     @property
     def affects_disk(self) -> bool:
-        return self in (Fault.WIPE, Fault.OLD_DISK, Fault.FULL_DISK, Fault.CORRUPT_FILE)
+        return self in (
+            Fault.WIPE,
+            Fault.OLD_DISK,
+            Fault.FULL_DISK,
+            Fault.CORRUPT_FILE,
+            Fault.POWER_LOSS,
+        )
 
     @property
     def requires_isolation(self) -> bool:
@@ -59,6 +68,8 @@ def is_applicable(fault: Fault, role: FaultRole, driver: str) -> bool:
         return False
     if fault is Fault.OVERLOAD:
         return role is FaultRole.PRIMARY
+    if fault is Fault.POWER_LOSS:
+        return role in _INSTANCE_ROLES
     is_standin_member = driver == "standin" and role in _SERVER_ROLES
     if fault is Fault.CORRUPT_FILE:
         return is_standin_member and role is FaultRole.PRIMARY
@@ -67,6 +78,11 @@ def is_applicable(fault: Fault, role: FaultRole, driver: str) -> bool:
     if fault.affects_disk:
         return is_standin_member or role is FaultRole.CATALOG
     return True
+
+
+def _get_instance_role(instance: ClusterProcess) -> FaultRole:
+    is_standby = (instance.data_directory / "pgdata/standby.signal").exists()
+    return FaultRole.POSTGRES_STANDBY if is_standby else FaultRole.POSTGRES_PRIMARY
 
 
 class FaultInjector:
@@ -87,17 +103,17 @@ class FaultInjector:
         self.violations: list[Violation] = []
         self.overload = OverloadInjector(cluster)
 
-    def choose_process(self, role: FaultRole) -> ClusterProcess:
+    def choose_process(self, role: FaultRole, server_name: str | None = None) -> ClusterProcess:
         if role not in _SERVER_ROLES:
             return self._random.choice(self._cluster.get_processes(role))
-        server = self._random.choice(list(self._cluster.get_servers().values()))
+        servers = self._cluster.get_servers()
+        server = servers[server_name or self._random.choice(list(servers))]
         primary = self._cluster.get_primary(server["name"])
         member_names = {member["name"] for member in server["members"]}
 
         def get_role(process: ClusterProcess) -> FaultRole:
             if process.name not in member_names:
-                is_standby = (process.data_directory / "pgdata/standby.signal").exists()
-                return FaultRole.POSTGRES_STANDBY if is_standby else FaultRole.POSTGRES_PRIMARY
+                return _get_instance_role(process)
             return FaultRole.PRIMARY if process is primary else FaultRole.STANDBY
 
         processes = self._cluster.get_processes("db_server", server=server["name"])
@@ -118,6 +134,11 @@ class FaultInjector:
                     process.kill()
                 case Fault.PAUSE, _:
                     repairs.enter_context(process.keep_paused())
+                case Fault.POWER_LOSS, _:
+                    instances = self._list_powered_off(process)
+                    for instance in instances:
+                        repairs.callback(self.start_process, instance)
+                    cut_power(*instances)
                 case Fault.WIPE, _:
                     process.wipe_disk()
                 case Fault.OLD_DISK, _:
@@ -135,6 +156,12 @@ class FaultInjector:
                 case _:
                     raise ValueError(f"{fault=} requires isolation")
             yield
+
+    def _list_powered_off(self, instance: ClusterProcess) -> list[ClusterProcess]:
+        if _get_instance_role(instance) is FaultRole.POSTGRES_STANDBY:
+            return [instance]
+        processes = self._cluster.get_processes("db_server", server=instance.server)
+        return [item for item in processes if item.name.startswith(f"{item.server}-postgres-")]
 
     def maintain_fault(self, fault: Fault, process: ClusterProcess, seconds: float) -> None:
         """Waits for `seconds`, and takes any space that a drain frees on a full disk."""

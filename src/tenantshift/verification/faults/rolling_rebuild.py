@@ -35,12 +35,14 @@ class RollingRebuild:
         servers: Sequence[str] | dict[str, str],
         max_unavailable: int = 1,
         poll_interval_seconds: float = 0.1,
+        hook: str | None = None,
     ) -> None:
         self._admin = admin
         self._specification = {
             "kind": "rebuild",
             "selector" if isinstance(servers, dict) else "servers": servers,
             "max_unavailable": max_unavailable,
+            "hook": hook,
         }
         self._poll_interval_seconds = poll_interval_seconds
         operations = retry_while_unavailable(lambda: admin.list_items("/v1/operations"))
