@@ -19,8 +19,16 @@ def _get_own_reply(replies: list[Any]) -> Any:
     return replies[0]
 
 
+def _combine_pause_replies(replies: list[gateways.PauseReply]) -> gateways.PauseReply:
+    listener_pids = [pid for reply in replies for pid in reply.listener_pids]
+    return gateways.PauseReply(all(reply.is_idle for reply in replies), listener_pids)
+
+
 _COMBINATIONS: dict[type[Request[Any]], Callable[[list[Any]], Any]] = {
-    gateways.PauseSessions: all,
+    gateways.PrepareSessions: any,
+    gateways.PauseSessions: _combine_pause_replies,
+    gateways.EndSessions: _get_own_reply,
+    gateways.DrainListeners: all,
     gateways.ThrottleWrites: any,
     gateways.ListQuotaHolders: lambda replies: list(chain(*replies)),
     gateways.RefreshTenant: _get_own_reply,
