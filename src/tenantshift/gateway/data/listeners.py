@@ -21,18 +21,17 @@ class Listeners:
 
     def __init__(self) -> None:
         self.is_subscribing = False
-        self.needs_confirmation = False
         self._sessions: list[Session] = []
 
     async def drain_sessions(self, sessions: Iterable["Session"]) -> None:
         """Deliver the last notifications, once nothing else can commit on the source."""
         self.end_unconfirmed_sessions()  # The request of an earlier cutover was delayed.
-        self._sessions, self.needs_confirmation = list(sessions), True
+        self._sessions = list(sessions)
         await asyncio.gather(*(session.drain_notifications() for session in self._sessions))
 
     async def subscribe_sessions(self, confirm: Callable[[list[int]], Awaitable[bool]]) -> None:
         """`confirm` says whether the backends of its PIDs have missed no notification."""
-        if not self.needs_confirmation:
+        if not self._sessions:
             return
         self.is_subscribing = True
         try:
@@ -47,6 +46,6 @@ class Listeners:
             self.end_unconfirmed_sessions()
 
     def end_unconfirmed_sessions(self) -> None:
-        sessions, self._sessions, self.needs_confirmation = self._sessions, [], False
+        sessions, self._sessions = self._sessions, []
         for session in sessions:
             session.end_with_error(_MISSED_NOTIFICATION, is_backend_reusable=False)
