@@ -10,7 +10,7 @@ import numpy as np
 
 from benchmarks.postgres_rebuild.intervals import IntervalSet
 from benchmarks.postgres_rebuild.resources import CONTROL_PLANE_KINDS, Machine
-from benchmarks.postgres_rebuild.result import Result
+from benchmarks.postgres_rebuild.result import Result, Span, TimedMove
 from tenantshift.verification.guards import summarize_durations
 
 LISTED_WAIT_COUNT = 6
@@ -71,26 +71,39 @@ def format_limit(result: Result) -> str:
     )
 
 
-def list_phase_intervals(result: Result) -> dict[str, dict[str, tuple[float, float]]]:
-    """Returns each phase's start and end on each server."""
-
-    def list_spans(role: str) -> dict[str, tuple[float, float]]:
-        return {
-            server: (moves[0].started_at, max(move.switched_at for move in moves))
-            for server, moves in result.group_moves(role).items()
-        }
-
+def _list_staging_spans(moves: list[TimedMove]) -> dict[str, Span]:
+    """Returns the spans in which the staged ones of `moves` were copied, synced and cut over."""
+    staged = [move for move in moves if "staged" in dict(move.timeline)]
+    if not staged:
+        return {}
+    copied_at = max(next(t for name, t in m.timeline if name == "staged") for m in staged)
+    resumed_at = max(copied_at, min(dict(move.timeline)["copying"] for move in staged))
     return {
-        "drain": list_spans("source"),
+        "staging": (staged[0].started_at, copied_at),
+        "sync": (copied_at, resumed_at),
+        "cutovers": (resumed_at, max(move.switched_at for move in staged)),
+    }
+
+
+def list_phase_spans(result: Result) -> dict[str, dict[str, Span]]:
+    """Returns each phase's start and end on each server. A fill includes the three before it."""
+    phases = defaultdict[str, dict[str, Span]](dict)
+    for server, moves in result.group_moves("target").items():
+        for phase, span in _list_staging_spans(moves).items():
+            phases[phase][server] = span
+    for phase, role in {"fill": "target", "drain": "source"}.items():
+        for server, moves in result.group_moves(role).items():
+            phases[phase][server] = moves[0].started_at, max(move.switched_at for move in moves)
+    return {
+        **phases,
         "conversion": result.conversions,
-        "fill": list_spans("target"),
         "deletions and checkpoint": result.checkpoints,
     }
 
 
 def format_phases(result: Result) -> Iterator[str]:
     yield _format_header("Phase", "Half, s", "90%, s", "All, s", "Median duration, s", "The last")
-    for phase, spans in list_phase_intervals(result).items():
+    for phase, spans in list_phase_spans(result).items():
         if spans:
             last = max(spans, key=lambda server: spans[server][1])
             start, end = spans[last]
@@ -132,12 +145,17 @@ class _Activities:
     """Names what a server was doing at a time."""
 
     def __init__(self, result: Result) -> None:
-        self._intervals = {
-            "target": result.list_role_intervals("target"),
-            "source": result.list_role_intervals("source"),
-            "conversion": {s: IntervalSet([span]) for s, span in result.conversions.items()},
-            "checkpoint": {s: IntervalSet([span]) for s, span in result.checkpoints.items()},
-        }
+        self._intervals = defaultdict[str, dict[str, IntervalSet]](dict)
+        for role in ("target", "source"):
+            for server, moves in result.group_moves(role).items():
+                for phase, span in _list_staging_spans(moves).items():
+                    self._intervals[f"{role}, {phase}"][server] = IntervalSet([span])
+            self._intervals[role] = result.list_role_intervals(role)
+        for name, spans in {
+            "conversion": result.conversions,
+            "checkpoint": result.checkpoints,
+        }.items():
+            self._intervals[name] = {server: IntervalSet([span]) for server, span in spans.items()}
 
     def get_activity(self, servers: list[str], time: float) -> str:
         for activity, intervals in self._intervals.items():
@@ -200,7 +218,7 @@ def format_waits(result: Result) -> Iterator[str]:
             if result.started_at <= item.time < end:
                 samples[activities.get_activity([server], item.time)].append(item)
     yield _format_header("Primary", "Tenants' sessions", "Other processes", "Replay lag p90, MB")
-    for activity in sorted(samples.keys() & {"source", "target"}):
+    for activity in sorted(name for name in samples if name.startswith(("source", "target"))):
         items = samples[activity]
         cells = (
             ", ".join(

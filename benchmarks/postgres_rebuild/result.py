@@ -9,6 +9,7 @@ from benchmarks.postgres_rebuild.resources import Machine
 from benchmarks.postgres_rebuild.traffic import Request
 from benchmarks.postgres_rebuild.waits import WaitSample
 
+Span = tuple[float, float]
 Timeline = list[tuple[str, float]]
 
 
@@ -24,7 +25,10 @@ class TimedMove(msgspec.Struct, frozen=True):
     strategy: str | None = None
     reported_pause_ms: float | None = None
     probed_pause_ms: float | None = None
-    timeline: Timeline = []
+    timeline: Span = tuple[float, float]
+
+
+Timeline = []
 
 
 class Plan(msgspec.Struct):
@@ -53,8 +57,8 @@ class Result(Plan, kw_only=True):
     load_weights: dict[str, float]
     planned_move_count: int
     rollback_errors: list[str]
-    conversions: dict[str, tuple[float, float]]
-    checkpoints: dict[str, tuple[float, float]]
+    conversions: dict[str, Span]
+    checkpoints: dict[str, Span]
     machines: list[Machine]
     requests: list[Request]
     waits: dict[str, list[WaitSample]]
