@@ -25,10 +25,7 @@ class TimedMove(msgspec.Struct, frozen=True):
     strategy: str | None = None
     reported_pause_ms: float | None = None
     probed_pause_ms: float | None = None
-    timeline: Span = tuple[float, float]
-
-
-Timeline = []
+    timeline: Timeline = []
 
 
 class Plan(msgspec.Struct):
