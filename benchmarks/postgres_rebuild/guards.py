@@ -57,11 +57,15 @@ def group_stationary_requests(result: Result) -> dict[str, np.ndarray]:
     return {server: items[items["due_at"].argsort()] for server, items in merged.items()}
 
 
-def _measure_idle_p99_ms(latencies: list[float]) -> float:
-    """Uses the median over consecutive windows, so that one stall cannot raise the limit."""
-    size = len(latencies) // IDLE_WINDOW_COUNT
-    windows = (latencies[index * size : (index + 1) * size] for index in range(IDLE_WINDOW_COUNT))
-    return statistics.median(summarize_durations(window).p99_ms for window in windows)
+def _list_idle_p99s_ms(requests: np.ndarray, result: Result) -> list[float]:
+    """Returns the p99 of each window before and after the rebuild."""
+    seconds = result.started_at - result.idle_since
+    windows = (
+        window
+        for start in (result.idle_since, result.finished_at)
+        for window in itertools.pairwise(np.linspace(start, start + seconds, IDLE_WINDOW_COUNT + 1))
+    )
+    return list(filter(None, (_measure_p99_ms(requests, IntervalSet([w])) for w in windows)))
 
 
 class LatencyComparison(NamedTuple):
@@ -77,15 +81,14 @@ class LatencyComparison(NamedTuple):
 
 
 def compare_latencies(result: Result) -> LatencyComparison:
-    """A server that was empty before the rebuild is compared with the median idle server."""
+    """A server with too few idle requests is compared with the median idle server."""
     requests = group_stationary_requests(result)
     comparison = LatencyComparison({}, {}, {})
     roles = {role: result.list_role_intervals(role) for role in ("source", "target")}
     quiet_requests = {}
     for server, items in requests.items():
-        idle = _select_requests(items, IntervalSet([(result.idle_since, result.started_at)]))
-        if len(idle) >= MIN_REQUEST_COUNT:
-            comparison.idle_p99_ms[server] = _measure_idle_p99_ms(idle["latency"].tolist())
+        if p99s_ms := _list_idle_p99s_ms(items, result):  # One stall cannot raise a median.
+            comparison.idle_p99_ms[server] = statistics.median_low(p99s_ms)
         quiet_requests[server] = items
         for intervals in (item[server] for item in roles.values() if server in item):
             quiet_requests[server] = _select_requests(quiet_requests[server], intervals, False)

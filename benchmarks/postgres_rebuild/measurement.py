@@ -18,7 +18,7 @@ from benchmarks.postgres_rebuild import databases
 from benchmarks.postgres_rebuild.peer import PeerRebuild, plan_chains
 from benchmarks.postgres_rebuild.peer_pooler import get_pooled_conninfo
 from benchmarks.postgres_rebuild.probe import PauseProbes
-from benchmarks.postgres_rebuild.resources import SAMPLE_INTERVAL_SECONDS, Machine
+from benchmarks.postgres_rebuild.resources import Machine
 from benchmarks.postgres_rebuild.result import Floor, Plan, Result, TimedMove, Timeline
 from benchmarks.postgres_rebuild.servers import ServerDirectory
 from benchmarks.postgres_rebuild.traffic_pool import TrafficPool
@@ -96,7 +96,7 @@ class PostgresMeasurement:
                 with ThreadPoolExecutor(options.server_count) as executor:
                     checkpoints = list(executor.map(self._finish_server, options.servers))
                 finished_at = time.time()
-        time.sleep(SAMPLE_INTERVAL_SECONDS)
+                time.sleep(options.idle_seconds)
         print_progress(f"checking the run, which took {finished_at - started_at:.1f} s")
         first_placements = {tenant.name: tenant.server for tenant in tenants}
         placements = first_placements | {move.tenant: move.target for move in moves}
