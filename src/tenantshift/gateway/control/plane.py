@@ -14,6 +14,7 @@ from tenantshift.gateway.control.reachability import is_socket_directory
 from tenantshift.gateway.control.server_watch import ServerWatch, WatchContext, WatchedPrimary
 from tenantshift.gateway.control.tenant_route import RouteContext, TenantRoute
 from tenantshift.gateway.interface import Admission, DataPlane, TenantTarget, TlsContexts
+from tenantshift.gateway.sweeps import visit_gradually
 from tenantshift.protocol import gateways
 from tenantshift.protocol.cancellation import CANCELLATION_TIMEOUT_SECONDS, ConfirmCancellation
 from tenantshift.protocol.errors import (
@@ -74,15 +75,18 @@ class GatewayControl:
             yield from watch.list_problems()
 
     async def remove_unused_state(self) -> None:
-        now, has_connections = self._get_time(), self._route_context.data_plane.has_connections
-        for name, route in list(self.routes.items()):
-            if has_connections(name):
-                route.used_at = now
-            elif now - route.used_at > TENANT_RETENTION_SECONDS and not route.is_refreshing:
-                self.routes.pop(name).detach_watch()
+        await visit_gradually(self.routes, self._remove_unused_route, self._get_time)
+        now = self._get_time()
         for key, watch in list(self.watches.items()):
             if not watch.tenants and now - watch.used_at > SERVER_RETENTION_SECONDS:
                 self.watches.pop(key).close()
+
+    def _remove_unused_route(self, name: str, now: float) -> None:
+        if route := self.routes.get(name):
+            if self._route_context.data_plane.has_connections(name):
+                route.used_at = now
+            elif now - route.used_at > TENANT_RETENTION_SECONDS and not route.is_refreshing:
+                self.routes.pop(name).detach_watch()
 
     async def resolve_target(self, tenant: str) -> TenantTarget:
         if (route := self.routes.get(tenant)) is None:

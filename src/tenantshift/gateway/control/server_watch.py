@@ -108,6 +108,7 @@ class ServerWatch:
         self._context = context
         self.located_endpoint = endpoint
         self.tenants: dict[str, WatchedTenant] = {}
+        self._epochs: dict[str, int] = {}  # of `tenants`
         self.primary: WatchedPrimary | None = None
         self.latest_tenant = ""
         """The tenant that was last located here. Its route lookup returns the server's agents."""
@@ -127,6 +128,13 @@ class ServerWatch:
             task.cancel()
         if self.primary:
             self.primary.close()
+
+    def add_tenant(self, name: str, tenant: WatchedTenant) -> None:
+        """The tenant must be removed before its epoch changes."""
+        self.tenants[name], self._epochs[name] = tenant, tenant.epoch
+
+    def remove_tenant(self, name: str) -> None:
+        del self.tenants[name], self._epochs[name]
 
     def get_endpoint(self) -> ServerEndpoint:
         return self._context.directory.get_current_endpoint(self.located_endpoint)
@@ -184,11 +192,10 @@ class ServerWatch:
 
     def _build_request(self) -> WatchCopies:
         endpoint = self.located_endpoint
-        epochs = {name: tenant.epoch for name, tenant in self.tenants.items()}
         return WatchCopies(
             self._context.gateway,
             PROCESS_ID,
-            epochs,
+            self._epochs.copy(),
             server=endpoint.name,
             incarnation=endpoint.incarnation,
         )

@@ -147,7 +147,7 @@ class TenantRoute:
 
     def detach_watch(self) -> None:
         if self.watch:
-            del self.watch.tenants[self._name]
+            self.watch.remove_tenant(self._name)
             self.watch.used_at = self._get_time()
         self.target = self.watch = None
 
@@ -164,7 +164,8 @@ class TenantRoute:
         target = TenantTarget(self._name, server, location, reply.pool_mode, lease, quota)
         if target != self.target:
             self.detach_watch()
-            self.target, self.watch, watch.tenants[self._name] = target, watch, self
+            self.target, self.watch = target, watch
+            watch.add_tenant(self._name, self)
             self._context.data_plane.set_target(target)
 
     async def _run_refresh(self, delay_seconds: float = 0.0) -> None:

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from tenantshift.concurrency.tasks import discard_future
-from tenantshift.gateway.data.connection import LARGE_READ_BYTES, MAX_BUFFER_BYTES, Connection
+from tenantshift.gateway.data.connection import MAX_BUFFER_BYTES, MAX_SLICE_BYTES, Connection
 from tenantshift.gateway.data.errors import BackendError, FatalError, ProtocolError, SqlState
 from tenantshift.gateway.data.messages import (
     BACKEND_KEY,
@@ -52,6 +52,7 @@ if TYPE_CHECKING:
 
 MAX_INSPECTED_MESSAGE_BYTES = 1 << 20
 MAX_OWN_RESULT_BYTES = 64 << 20
+RESET_TIMEOUT_SECONDS = 5.0
 EXIT_TIMEOUT_SECONDS = 5.0
 """Maximum time for which a closed backend counts toward the limits while its process exits."""
 ABANDONED_STATEMENT_SECONDS = 60.0
@@ -67,6 +68,9 @@ _INSPECTED_KINDS = frozenset(
     (READY_FOR_QUERY, COMMAND_COMPLETE, ROW_DESCRIPTION, PARAMETER_DESCRIPTION, PARAMETER_STATUS)
 )
 _OPAQUE_KINDS = frozenset((DATA_ROW, COPY_DATA, BIND_COMPLETE))
+_OWN_REPLY_KINDS = frozenset(
+    (ERROR_RESPONSE, DATA_ROW, ROW_DESCRIPTION, NOTIFICATION, BACKEND_KEY, PARAMETER_STATUS)
+)
 _RESULT_DESCRIPTION_KINDS = frozenset((ROW_DESCRIPTION, NO_DATA))
 _COMPLETION_KINDS = frozenset((PARSE_COMPLETE, CLOSE_COMPLETE))
 _ABANDONED_WAIT_FIELD = b"\0RSyncRepWaitForLSN\0"  # The routine's name is never translated.
@@ -94,6 +98,7 @@ class BatchReply:
     rows: list[bytes] = field(default_factory=list)  # the bodies of DataRow messages
     result_fields: bytes = b""  # of the last RowDescription
     error: BackendError | None = None
+    byte_count: int = 0
 
 
 class Backend(Connection):
@@ -207,31 +212,58 @@ class Backend(Connection):
         """Return the bodies of the DataRow messages before the next ReadyForQuery."""
         return await self.run_batches(b"", 1)
 
-    async def _read_batch_reply(self) -> BatchReply:
-        reply, byte_count = BatchReply(), 0
-        while True:
-            try:
-                kind, body = await self.read_message(MAX_INSPECTED_MESSAGE_BYTES)
-            except ConnectionResetError:
-                if reply.error:
-                    raise reply.error from None
-                raise
-            if (byte_count := byte_count + len(body)) > MAX_OWN_RESULT_BYTES:
-                raise ProtocolError(f"a result exceeds {MAX_OWN_RESULT_BYTES} bytes")
-            if kind == READY_FOR_QUERY:
-                return reply
-            if kind == ERROR_RESPONSE:
-                reply.error = reply.error or parse_error(body)
-            elif kind == DATA_ROW:
-                reply.rows.append(body)
-            elif kind == ROW_DESCRIPTION:
-                reply.result_fields = body[2:]
-            elif kind == NOTIFICATION:
-                self._notifications.append(body)
-            elif kind == BACKEND_KEY:
-                self.cancel_key = body
-            elif kind == PARAMETER_STATUS:
-                self.parameters.update([parse_parameter_status(body)])
+    async def run_reset(self, messages: bytes) -> None:
+        """Run one batch, or raise its first error at once. The backend is then unusable."""
+        timer = asyncio.get_running_loop().call_later(RESET_TIMEOUT_SECONDS, self.abort)
+        self.send_bytes(messages)
+        try:
+            if error := (await self._read_batch_reply(ends_at_error=True)).error:
+                raise error
+        finally:
+            timer.cancel()
+        self._notifications.clear()  # They were for the former client.
+
+    async def _read_batch_reply(self, ends_at_error: bool = False) -> BatchReply:
+        reply = BatchReply()
+        while not (self.buffer and self._parse_own_replies(reply)):
+            if reply.error and (ends_at_error or self.is_closed):
+                raise reply.error
+            await self.wait_for_input()
+        return reply
+
+    def _parse_own_replies(self, reply: BatchReply) -> bool:
+        """Move the complete messages of `buffer` to `reply`. Return whether its batch has ended."""
+        buffer, offset, kind = self.buffer, 0, 0
+        size, self.required_bytes = len(buffer), 0
+        while kind != READY_FOR_QUERY and offset + HEADER_BYTES <= size:
+            next_kind, length = unpack_header(buffer, offset)
+            if not 4 <= length <= MAX_INSPECTED_MESSAGE_BYTES:
+                raise ProtocolError(f"the server sent a message of kind={next_kind} and {length=}")
+            if (end := offset + length + 1) > size:
+                self.required_bytes = length + 1
+                break
+            if (kind := next_kind) in _OWN_REPLY_KINDS:
+                self._apply_own_reply(reply, kind, bytes(buffer[offset + HEADER_BYTES : end]))
+            offset = end
+        del buffer[:offset]
+        reply.byte_count += offset
+        if reply.byte_count > MAX_OWN_RESULT_BYTES:
+            raise ProtocolError(f"a result exceeds {MAX_OWN_RESULT_BYTES} bytes")
+        return kind == READY_FOR_QUERY
+
+    def _apply_own_reply(self, reply: BatchReply, kind: int, body: bytes) -> None:
+        if kind == ERROR_RESPONSE:
+            reply.error = reply.error or parse_error(body)
+        elif kind == DATA_ROW:
+            reply.rows.append(body)
+        elif kind == ROW_DESCRIPTION:
+            reply.result_fields = body[2:]
+        elif kind == NOTIFICATION:
+            self._notifications.append(body)
+        elif kind == BACKEND_KEY:
+            self.cancel_key = body
+        else:
+            self.parameters.update([parse_parameter_status(body)])
 
     def retire(self, timeout_seconds: float = EXIT_TIMEOUT_SECONDS) -> None:
         """End the connection. The server rolls back an open transaction or batch.
@@ -280,17 +312,16 @@ class Backend(Connection):
 
     def data_received(self, data: bytes) -> None:
         session = self.session
-        if session is None:
+        if len(data) > MAX_SLICE_BYTES:
+            self.receive_in_slices(data)
+        elif session is None:
             self._receive_detached(data)
-            return
         # The lease is checked after the reply has arrived, so it covers the statement's snapshot.
-        if self.buffer or self.is_cancelling or self.target.lease.expiry < get_boot_time():
+        elif self.buffer or self.is_cancelling or self.target.lease.expiry < get_boot_time():
             self.buffer += data
             self.flush_replies()
         else:
             self._relay_replies(session, data)
-        if len(data) >= LARGE_READ_BYTES:
-            self.yield_to_others()
 
     def _receive_detached(self, data: bytes) -> None:
         if self.is_retired:

@@ -12,8 +12,8 @@ from tenantshift.runtime.rpc.tls_transport import TlsTransport
 
 MAX_BUFFER_BYTES = 64 << 10
 """Reading stops at this many unprocessed bytes, unless one message needs more."""
-LARGE_READ_BYTES = 32 << 10
-"""After a read of this size, the connection reads no more in the same event-loop iteration."""
+MAX_SLICE_BYTES = 32 << 10
+"""A connection relays at most this much in one event-loop iteration, in which libuv reads 8 MiB."""
 CLOSE_TIMEOUT_SECONDS = 5.0
 KEEPALIVE_IDLE_SECONDS = 5
 KEEPALIVE_INTERVAL_SECONDS = 2
@@ -32,7 +32,7 @@ class Connection(asyncio.Protocol):
         self.is_closed = False
         self.is_reading = True
         self.is_write_blocked = False
-        self._is_yielding = False
+        self._slices: list[bytes] = []  # of the latest read, in reverse order
         self._close_timer: asyncio.TimerHandle | None = None
         self._input_waiter: asyncio.Future[None] | None = None
 
@@ -40,6 +40,8 @@ class Connection(asyncio.Protocol):
         self.transport = cast(asyncio.Transport, transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        while self._slices:  # With TLS, the end can arrive in one read with them.
+            self.data_received(self._slices.pop())
         self.is_closed = True
         if self._close_timer:
             self._close_timer.cancel()
@@ -99,27 +101,33 @@ class Connection(asyncio.Protocol):
         )
 
     def update_reading(self) -> None:
+        size = len(self.buffer)
         should_read = (
-            len(self.buffer) < max(MAX_BUFFER_BYTES, self.required_bytes)
-            and not self._is_yielding
+            (size < MAX_BUFFER_BYTES or size < self.required_bytes)
+            and not self._slices
             and not (self.peer and self.peer.is_write_blocked)
         )
         if should_read != self.is_reading and not self.transport.is_closing():
             self.is_reading = should_read
             (self.transport.resume_reading if should_read else self.transport.pause_reading)()
 
-    def yield_to_others(self) -> None:
-        """Read nothing more in this event-loop iteration, in which libuv could read 8 MiB."""
-        self._set_yielding(True)
-        asyncio.get_running_loop().call_soon(self._set_yielding, False)
+    def receive_in_slices(self, data: bytes) -> None:
+        """Pass `data` to `data_received` in several iterations, and read nothing meanwhile."""
+        offsets = reversed(range(0, len(data), MAX_SLICE_BYTES))
+        self._slices = [data[offset : offset + MAX_SLICE_BYTES] for offset in offsets]
+        self._receive_next_slice()
 
-    def _set_yielding(self, is_yielding: bool) -> None:
-        self._is_yielding = is_yielding
-        self.update_reading()
+    def _receive_next_slice(self) -> None:
+        if self._slices:
+            self.data_received(self._slices.pop())
+            self.update_reading()
+            if self._slices:
+                asyncio.get_running_loop().call_soon(self._receive_next_slice)
 
     def store_input(self, data: bytes) -> None:
         self.buffer += data
-        self.update_reading()
+        if len(self.buffer) >= MAX_BUFFER_BYTES:
+            self.update_reading()
         self._wake_reader()
 
     def take_buffer(self) -> bytes:
@@ -131,14 +139,18 @@ class Connection(asyncio.Protocol):
         if self._input_waiter and not self._input_waiter.done():
             self._input_waiter.set_result(None)
 
+    def wait_for_input(self) -> asyncio.Future[None]:
+        if self.is_closed:
+            raise ConnectionResetError("the peer has closed the connection")
+        if not self.is_reading:
+            self.update_reading()
+        self._input_waiter = asyncio.Future()
+        return self._input_waiter
+
     async def read_bytes(self, byte_count: int) -> bytes:
         self.required_bytes = byte_count
         while len(self.buffer) < byte_count:
-            if self.is_closed:
-                raise ConnectionResetError("the peer has closed the connection")
-            self.update_reading()
-            self._input_waiter = asyncio.get_running_loop().create_future()
-            await self._input_waiter
+            await self.wait_for_input()
         data, self.required_bytes = bytes(self.buffer[:byte_count]), 0
         del self.buffer[:byte_count]
         return data

@@ -30,13 +30,14 @@ _FLAT_TEXT = rb"(?:[^'()\"$/-]|'[^'\\]*+'|\"[^\"]*+\"|\$\d|/(?!\*)|-(?!-))"
 _ARGUMENTS = rb"(?:%s|\((?:%s|\(%s*+\))*+\))" % (_FLAT_TEXT, _FLAT_TEXT, _FLAT_TEXT)
 _CAST = rb"(?:\s*+::\s*+(?:text|varchar|character varying))*+"
 
-KEYWORD_PATTERN = (
-    rb"set|execute|language|u&\"|currval|lastval|dblink_|_to_xml|ts_stat|ts_rewrite|crosstab"
-    rb"|pg_prepared_s|[\s/]e'"
+_KEYWORDS = (
+    *("set", "execute", "language", 'u&"', "currval", "lastval", "dblink_", "_to_xml", "ts_stat"),
+    *("ts_rewrite", "crosstab", "pg_prepared_s"),
 )
+KEYWORD_PATTERN = "|".join(_KEYWORDS).encode() + rb"|[\s/]e'"
 """Text without a match needs no scan."""
 
-_has_keyword = re.compile(KEYWORD_PATTERN).search
+_find_escape_string = re.compile(rb"e'(?<=[\s/]e')").search
 _find_assignments = re.compile(
     rb"set(?<!%(word)sset)(?!%(word)s)%(gap)s(?:(?:session|local)\b%(gap)s(?!\.))?"
     rb"(?:(?P<comment>--|/\*)|(?P<name>%(part)s(?:%(gap)s\.%(gap)s%(part)s)*+)%(gap)s"
@@ -94,6 +95,15 @@ _unpack_count = struct.Struct("!H").unpack_from
 _unpack_length = struct.Struct("!i").unpack_from
 
 _COMPUTED_NAME = "SQL that can compute the name of a setting"
+
+
+def _has_keyword(text: bytes) -> bool:
+    """Return whether `KEYWORD_PATTERN` matches. Its own search is several times slower."""
+    characters = text.decode("latin-1")
+    for keyword in _KEYWORDS:
+        if keyword in characters:
+            return True
+    return "e'" in characters and bool(_find_escape_string(text))
 
 
 def _read_template(code: bytes, offset: int) -> bytes | None:

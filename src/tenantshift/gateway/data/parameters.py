@@ -1,5 +1,6 @@
 """The settings that a server reports to a client, and that follow it to another backend."""
 
+import functools
 import re
 from collections.abc import Mapping
 
@@ -16,6 +17,11 @@ _CARRIED_NAMES = frozenset(
         b"TimeZone",
     )
 )
+
+
+@functools.lru_cache(maxsize=1024)
+def _build_assignment(item: tuple[bytes, bytes]) -> bytes:
+    return b"SET %s TO %s;" % (item[0], _quote_value(item[1]))
 
 
 def _quote_value(value: bytes) -> bytes:
@@ -40,11 +46,13 @@ class SessionParameters:
 
     def build_statements(self, actual: Mapping[bytes, bytes]) -> bytes:
         """Return the SQL that gives the client's values to a backend that has `actual`."""
-        changes = (item for item in self._changes.items() if item not in actual.items())
-        return b"".join(b"SET %s TO %s;" % (name, _quote_value(value)) for name, value in changes)
+        changes = self._changes.items()
+        return b"".join([_build_assignment(item) for item in changes if item not in actual.items()])
 
     def report_differences(self, actual: Mapping[bytes, bytes]) -> bytes:
         """Return the messages that tell the client the values in `actual` that it does not know."""
+        if actual == self._reported:
+            return b""
         differences = actual.items() - self._reported.items()
         self._reported.update(differences)
         return b"".join(build_parameter_status(*item) for item in sorted(differences))

@@ -170,10 +170,14 @@ class Pool:
 
     async def request_backend(self, key: Hashable, may_reuse: bool) -> BackendGrant:
         budget = self.budget
+        if may_reuse and not budget.waiting_pools and (backend := self._choose_idle_backend(key)):
+            self.take_backend(backend)
+            return BackendGrant(backend, False, None)
         waiter = _BackendWaiter(key, may_reuse, get_boot_time(), asyncio.Future())
         self.waiters.append(waiter)
-        budget.waiting_pools.setdefault(self)
-        budget.serve_waiters()
+        if len(self.waiters) == 1 or self.idle_backends:  # Otherwise it is behind a blocked one.
+            budget.waiting_pools.setdefault(self)
+            budget.serve_waiters()
         if waiter.grant.done():
             return waiter.grant.result()
         try:
@@ -261,9 +265,13 @@ class Pool:
 
     def _choose_idle_backend(self, key: Hashable) -> Backend | None:
         """Prefer the newest that needs no reset. Otherwise take the least recently used."""
-        candidates = [backend for backend in self.idle_backends if backend.key == key]
-        clean_backends = (backend for backend in reversed(candidates) if backend.is_clean)
-        return next(clean_backends, candidates[0] if candidates else None)
+        chosen = None
+        for backend in reversed(self.idle_backends):
+            if backend.key == key:
+                if backend.is_clean:
+                    return backend
+                chosen = backend
+        return chosen
 
     def _remove_idle_backend(self, backend: Backend) -> None:
         if backend.is_pooled:

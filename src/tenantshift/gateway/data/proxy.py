@@ -27,6 +27,7 @@ from tenantshift.gateway.interface import (
     TlsContexts,
     get_boot_time,
 )
+from tenantshift.gateway.sweeps import visit_gradually
 from tenantshift.protocol.errors import TenantNotFoundError
 from tenantshift.protocol.gateways import CancelStatement, PrepareSessions, ThrottleWrites
 from tenantshift.protocol.names import NAME_PATTERN
@@ -268,17 +269,17 @@ class Proxy:
     async def _sweep_periodically(self) -> None:
         while True:
             await asyncio.sleep(SWEEP_INTERVAL_SECONDS)
-            now = get_boot_time()
-            for session in list(self._sessions):
-                session.enforce_timeouts(now)
-            for tenant in list(self._tenants.values()):
-                self._close_expired_backends(tenant, now)
-                tenant.remove_unused_pools()
-                if tenant.throttle and tenant.throttle.expiry < now:
-                    tenant.set_throttle(None)
-                if not (tenant.is_paused or tenant.throttle or tenant.has_connections()):
-                    del self._tenants[tenant.name]
+            await visit_gradually(self._sessions, Session.enforce_timeouts, get_boot_time)
+            await visit_gradually(self._tenants.values(), self._sweep_tenant, get_boot_time)
             self._context.remove_unused_budgets()
+
+    def _sweep_tenant(self, tenant: Tenant, now: float) -> None:
+        self._close_expired_backends(tenant, now)
+        tenant.remove_unused_pools()
+        if tenant.throttle and tenant.throttle.expiry < now:
+            tenant.set_throttle(None)
+        if not (tenant.is_paused or tenant.throttle or tenant.has_connections()):
+            del self._tenants[tenant.name]
 
     def _close_expired_backends(self, tenant: Tenant, now: float) -> None:
         oldest_release = now - self._context.settings.idle_backend_timeout_s

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from tenantshift.gateway.data.acquisition import acquire_backend, convert_error, recycle_backend
 from tenantshift.gateway.data.backend import ABANDONED_STATEMENT_SECONDS, BARRIER, Backend
-from tenantshift.gateway.data.connection import LARGE_READ_BYTES, Connection
+from tenantshift.gateway.data.connection import MAX_SLICE_BYTES, Connection
 from tenantshift.gateway.data.context import Context
 from tenantshift.gateway.data.errors import BackendError, FatalError, ProtocolError, SqlState
 from tenantshift.gateway.data.login import Login
@@ -362,14 +362,14 @@ class Session(Connection):
             self.task = None
 
     def data_received(self, data: bytes) -> None:
-        if self._is_relaying and self.is_greeted and not self.buffer:
+        if len(data) > MAX_SLICE_BYTES:
+            self.receive_in_slices(data)
+        elif self._is_relaying and self.is_greeted and not self.buffer:
             self._relay_requests(data)
         elif not self._is_ended:
             self.store_input(data)
             self._stalled_since = self._stalled_since and get_boot_time()
             self.continue_requests()
-        if len(data) >= LARGE_READ_BYTES:
-            self.yield_to_others()
 
     def continue_requests(self) -> None:
         """Relay the buffered requests, as far as they may proceed now."""

@@ -93,8 +93,9 @@ class Tenant:
         limit = min(settings.pool_size, login.admission.connection_limit or settings.pool_size)
         if is_session_mode:  # The server refuses a session beyond its limit.
             limit = settings.session_pool_size
-        budget = self._context.get_budget(target)
-        pool = self.pools.setdefault(login.secret.role, Pool(budget, self.target or target, limit))
+        if (pool := self.pools.get(login.secret.role)) is None:
+            budget = self._context.get_budget(target)
+            pool = self.pools[login.secret.role] = Pool(budget, self.target or target, limit)
         pool.max_backend_count = limit
         return pool
 

@@ -1,6 +1,5 @@
 """Takes idle sessions off their backends, and prepares other backends for them."""
 
-import asyncio
 import random
 from typing import TYPE_CHECKING
 
@@ -8,9 +7,14 @@ from tenantshift.gateway.data.backend import Backend
 from tenantshift.gateway.data.context import Context
 from tenantshift.gateway.data.errors import BackendError, FatalError, SqlState
 from tenantshift.gateway.data.messages import (
+    BIND,
+    EXECUTE,
+    QUERY,
     STATUS_IDLE,
     STATUS_IN_TRANSACTION,
+    build_message,
     build_own_statement,
+    build_parse,
     finish_own_batch,
 )
 from tenantshift.gateway.data.session_state import list_statements
@@ -19,12 +23,18 @@ from tenantshift.gateway.data.sql_text import list_statement_texts
 if TYPE_CHECKING:
     from tenantshift.gateway.data.session import Session
 
-RESET_TIMEOUT_SECONDS = 5.0
 LISTEN_OBSTACLE = "a LISTEN"
 """A cutover can overcome this one, which is reported only if no other exists."""
 
 _TEMP_BUFFERS_CHECK = b"SET LOCAL temp_buffers TO 101;"
 """Fails once a temporary table has allocated the buffers, which no reset releases."""
+_DISCARD_ALL = (
+    build_parse(b"", b"DISCARD ALL")
+    + build_message(BIND, bytes(8))
+    + build_message(EXECUTE, bytes(5))
+)
+"""It commits by itself. Without a Sync, its replies share one packet with the next Query's."""
+_draw_uniformly = random.SystemRandom().uniform
 _FAULT_PREFIXES = ("08", "53", "57P", "58")  # connection, resources, shutdown, system
 
 
@@ -32,9 +42,9 @@ async def reset_backend(context: Context, backend: Backend, statements: bytes = 
     """Remove the former client's state, and then run `statements`."""
     backend.owner = None
     context.totals.reset_count += 1
-    seed = b"SET seed TO %.15f;" % random.SystemRandom().uniform(-1, 1)  # DISCARD keeps it.
-    async with asyncio.timeout(RESET_TIMEOUT_SECONDS):
-        await backend.run_queries(b"DISCARD ALL", seed + _TEMP_BUFFERS_CHECK + statements)
+    seed = b"SET seed TO %.15f;" % _draw_uniformly(-1, 1)  # DISCARD keeps it.
+    query = build_message(QUERY, b"%s%s%s\0" % (seed, _TEMP_BUFFERS_CHECK, statements))
+    await backend.run_reset(_DISCARD_ALL + query)
     backend.is_clean = True
 
 
@@ -49,8 +59,7 @@ async def restore_session(session: "Session", backend: Backend) -> None:
     if not backend.is_clean:
         await reset_backend(session.context, backend, queries)
     elif queries:
-        async with asyncio.timeout(RESET_TIMEOUT_SECONDS):
-            await backend.run_queries(queries)
+        await backend.run_reset(build_message(QUERY, queries + b"\0"))
     state, statements = session.state, session.statements
     if messages := (state.build_assignments() if state else b"") + statements.build_placeholders():
         try:
