@@ -28,6 +28,7 @@ PERMITTED_FILES = {
     "postgres/schema/confinement.py",
     "postgres/schema/constant_cycles.py",
     "postgres/schema/corrections.py",
+    "postgres/schema/detached_storage.py",
     "postgres/schema/foreign_keys.py",
     "postgres/schema/index_builds.py",
     "postgres/schema/properties.py",

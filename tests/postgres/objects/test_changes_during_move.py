@@ -1,7 +1,5 @@
 """One statement runs after the first copy and before the cutover. It must never be lost."""
 
-import re
-
 import pytest
 
 from tests.postgres.objects.databases import DatabasePair, parse_case
@@ -36,36 +34,35 @@ DATA_CHANGES = [
     "REFRESH MATERIALIZED VIEW total WITH NO DATA",
     "SELECT lo_truncate(lo_open(1001, 131072), 3)",
 ]
-# With the object that the reason for the rollback names.
-SCHEMA_CHANGES = {
-    "CREATE TABLE added ()": "added",
-    "DROP TABLE unused": "unused",
-    "DROP VIEW answer": "answer",
-    "DROP FUNCTION get_one": "get_one",
-    "ALTER TABLE item ADD note text DEFAULT 'a'": "item",
-    "ALTER TABLE item ALTER amount TYPE int USING amount * 2": "item",
-    "ALTER TABLE item ALTER id SET DEFAULT 0": "item",
-    "ALTER TABLE item ADD CHECK (amount > 0)": "item",
-    "ALTER TABLE item ENABLE ROW LEVEL SECURITY": "item",
-    "ALTER TABLE document SET (toast.autovacuum_enabled = false)": "document",
-    "ALTER TABLE document RESET (toast.autovacuum_vacuum_threshold)": "document",
-    "GRANT SELECT (ctid) ON item TO PUBLIC": "item",
-    "ALTER TABLE unused SET UNLOGGED": "unused",
-    "ALTER TABLE reading DETACH PARTITION reading_1": "reading_1",
-    "CREATE INDEX CONCURRENTLY by_amount ON item (amount)": "by_amount",
-    "ALTER SEQUENCE item_id_seq INCREMENT 5": "item_id_seq",
-    "ALTER SEQUENCE item_id_seq OWNED BY NONE": "item_id_seq",
-    "ALTER TYPE mood ADD VALUE 'fine'": "mood",
-    "ALTER DOMAIN quantity SET NOT NULL": "quantity",
-    "CREATE OR REPLACE VIEW answer AS SELECT 2 AS value": "answer",
-    "CREATE OR REPLACE FUNCTION get_one() RETURNS int RETURN 2": "get_one",
-    "ALTER POLICY visible ON item USING (false)": "visible",
-    "COMMENT ON TABLE item IS 'a'": "item",
-    "GRANT SELECT (id) ON item TO PUBLIC": "item",
-    "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC": "default privileges",
-    "CREATE EXTENSION tsm_system_rows": "system_rows",
-    "ALTER DATABASE :database SET work_mem = 99": "work_mem",
-}
+SCHEMA_CHANGES = [
+    "CREATE TABLE added ()",
+    "DROP TABLE unused",
+    "DROP VIEW answer",
+    "DROP FUNCTION get_one",
+    "ALTER TABLE item ADD note text DEFAULT 'a'",
+    "ALTER TABLE item ALTER amount TYPE int USING amount * 2",
+    "ALTER TABLE item ALTER id SET DEFAULT 0",
+    "ALTER TABLE item ADD CHECK (amount > 0)",
+    "ALTER TABLE item ENABLE ROW LEVEL SECURITY",
+    "ALTER TABLE document SET (toast.autovacuum_enabled = false)",
+    "ALTER TABLE document RESET (toast.autovacuum_vacuum_threshold)",
+    "GRANT SELECT (ctid) ON item TO PUBLIC",
+    "ALTER TABLE unused SET UNLOGGED",
+    "ALTER TABLE reading DETACH PARTITION reading_1",
+    "CREATE INDEX CONCURRENTLY by_amount ON item (amount)",
+    "ALTER SEQUENCE item_id_seq INCREMENT 5",
+    "ALTER SEQUENCE item_id_seq OWNED BY NONE",
+    "ALTER TYPE mood ADD VALUE 'fine'",
+    "ALTER DOMAIN quantity SET NOT NULL",
+    "CREATE OR REPLACE VIEW answer AS SELECT 2 AS value",
+    "CREATE OR REPLACE FUNCTION get_one() RETURNS int RETURN 2",
+    "ALTER POLICY visible ON item USING (false)",
+    "COMMENT ON TABLE item IS 'a'",
+    "GRANT SELECT (id) ON item TO PUBLIC",
+    "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC",
+    "CREATE EXTENSION tsm_system_rows",
+    "ALTER DATABASE :database SET work_mem = 99",
+]
 
 
 def move_with_change(servers, strategy, statement):
@@ -87,8 +84,7 @@ def test_data_change_arrives(servers, versions, statement, strategy):
 
 @pytest.mark.parametrize("strategy", [pytest.param("dump", marks=pytest.mark.extended), "stream"])
 @pytest.mark.parametrize("statement", SCHEMA_CHANGES)
-def test_schema_change_rolls_move_back(servers, statement, strategy):
+def test_schema_change_arrives(servers, versions, statement, strategy):
     pair, move = move_with_change(servers, strategy, statement)
-    assert move["phase"] == "rolled_back"
-    assert re.search(SCHEMA_CHANGES[statement], move["error"]), move["error"]
-    pair.assert_equal()
+    assert move["phase"] == "succeeded", move["error"]
+    pair.assert_equal_on_source_version(versions)

@@ -4,12 +4,14 @@ The rows commit asynchronously. The WAL orders them around the import's own chan
 describes its database after a crash, a failover or the return of an old disk too.
 """
 
+from tenantshift.postgres.lifecycle.import_schemas import IMPORT_SCHEMAS_TABLE
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.state.names import format_database_name
 from tenantshift.protocol.types import CopyId
 
 _TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.import_checkpoints (
-    database name PRIMARY KEY, transfer_id bytea NOT NULL, checkpoint bytea)"""
+    database name PRIMARY KEY, transfer_id bytea NOT NULL, checkpoint bytea,
+    schema_fingerprint text)"""
 # An activation renames the database, and leaves its checkpoint to the next import.
 _CLAIM_QUERY = """
 WITH orphans AS (
@@ -35,7 +37,7 @@ class ImportCheckpoints:
         self._server = server
 
     async def create_table(self) -> None:
-        await self._server.execute(_TABLE)
+        await self._server.execute(_TABLE, IMPORT_SCHEMAS_TABLE)
 
     async def claim_import(self, copy: CopyId, transfer_id: bytes) -> bytes | None:
         """Return the checkpoint, or None unless `transfer_id` exceeds all earlier ones.

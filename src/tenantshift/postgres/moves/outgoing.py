@@ -14,6 +14,7 @@ from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.postgres.access.transfer import AccessExport
 from tenantshift.postgres.moves.copy_engine import CopySource
 from tenantshift.postgres.moves.property_guard import read_property_digest
+from tenantshift.postgres.schema.concurrent_ddl import check_no_concurrent_ddl
 from tenantshift.postgres.sql.plpgsql import install_plpgsql
 from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.postgres.state.standbys import StandbyMonitor
@@ -73,6 +74,7 @@ class OutgoingMove:
         context, move = self._context, self._move
         if self._source is None:
             await install_plpgsql(self._server)
+            await check_no_concurrent_ddl(self._server, context.names.get_name(move.source_copy))
             # This refuses a database that cannot move, before the copy.
             await read_property_digest(self._server, context.names.get_name(move.source_copy))
             await self.access.send_changes()

@@ -18,7 +18,6 @@ from tenantshift.postgres.schema.features import read_required_features
 from tenantshift.postgres.schema.fingerprint import CatalogFingerprint, FingerprintReader
 from tenantshift.postgres.schema.inventory import (
     SchemaInventory,
-    find_different_object,
     read_inventory,
 )
 from tenantshift.postgres.schema.properties import DatabaseProperties
@@ -99,7 +98,7 @@ class SchemaAnalysis:
         self._write_queries = build_write_queries(xid)
         self._initial_writes = await session.evaluate_queries(self._write_queries)
         self._checked_writes = self._initial_writes
-        self._stamp = await read_schema_stamp(session)
+        self.stamp = await read_schema_stamp(session)
 
     async def read_inventory(self) -> SchemaInventory:
         """The first call needs the snapshot."""
@@ -154,9 +153,5 @@ class SchemaAnalysis:
         if writes == self._initial_writes:
             self._shared_results.update(completed_results)
         elif writes != self._checked_writes:
-            await check_schema_stamp(session, self._stamp, self._find_dropped_object)
+            await check_schema_stamp(session, self.stamp)
             self._checked_writes = writes
-
-    async def _find_dropped_object(self) -> str | None:
-        inventory = self._results.get("inventory")
-        return inventory and await find_different_object(self._session, self.roles, inventory)

@@ -19,9 +19,6 @@ from tenantshift.postgres.schema.script import (
     split_script,
 )
 
-MAX_PATCHED_FRACTION = 0.4
-"""Of the new schema's entries. A patch runs in one session, and a whole restore in several."""
-
 _NAME = QUALIFIED_NAME.pattern
 _STATEMENT_START = re.compile(
     STATEMENT_PREFIX + rb"(?:SET search_path = [^\n]*;%s)?" % STATEMENT_PREFIX
@@ -49,6 +46,14 @@ class _Statement(NamedTuple):
     dependent_names: list[bytes]  # of the objects that do not outlive the entry's effect
 
 
+class Patch(NamedTuple):
+    preamble: bytes  # the session's settings
+    guards: bytes  # make the existing functions inactive, and must run exactly once
+    script: bytes
+    names: set[bytes]  # of the objects that `script` can alter, among others
+    added_count: int  # of entries
+
+
 class PatchBase:
     """The entries of a template, indexed by the names in them."""
 
@@ -65,8 +70,8 @@ class PatchBase:
                 for name in statement.dependent_names:
                     self._droppable_names.setdefault(name, names[0])
 
-    def build_patch(self, entries: list[RestoreEntry]) -> bytes | None:
-        """Return the script that turns a copy into `entries`, or None if a restore is better."""
+    def build_patch(self, entries: list[RestoreEntry]) -> Patch | None:
+        """Return what turns a copy into `entries`, or None if that needs a restore."""
         new_digests = {entry.digest for entry in entries}
         subjects = [
             self._find_subject(s) for s in self._statements if s.entry.digest not in new_digests
@@ -80,14 +85,16 @@ class PatchBase:
         kept_digests = {entry.digest for entry in kept}
         added = [entry.script for entry in entries[1:-1] if entry.digest not in kept_digests]
         # An extension's script expects a schema without other objects.
-        if len(added) > MAX_PATCHED_FRACTION * len(entries) or any(
-            b"CREATE EXTENSION" in script or has_storage_setting(script) for script in added
-        ):
+        if any(b"CREATE EXTENSION" in script or has_storage_setting(script) for script in added):
             return None
-        guards = [statement.entry.guard for statement in self._statements]
-        drops = map(_build_drop, dropped.values())
-        scripts = entries[0].script, *guards, *drops, *_delay_attachments(added), entries[-1].script
-        return b"".join(scripts)
+        script = b"".join([*map(_build_drop, dropped.values()), *_delay_attachments(added)])
+        return Patch(
+            entries[0].script,
+            b"".join(statement.entry.guard for statement in self._statements),
+            script + entries[-1].script,
+            set(QUALIFIED_NAME.findall(script)),
+            len(added),
+        )
 
     def _find_subject(self, statement: _Statement) -> bytes | None:
         """Return the name of an object whose removal undoes `statement`."""

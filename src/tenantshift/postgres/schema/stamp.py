@@ -4,12 +4,11 @@ A stamp sums a hash of the row versions of each system catalog. It ignores what 
 temporary tables, TRUNCATE, REFRESH MATERIALIZED VIEW, VACUUM, ANALYZE and large objects.
 """
 
-from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from tenantshift.postgres.schema.session_language import IS_PERMANENT_LANGUAGE
 from tenantshift.postgres.sql.session import SqlSession
-from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.errors import TransferInterruptedError
 
 _WITH_CLAUSE = """
 WITH ignored_schemas AS (SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_(toast|temp_)'),
@@ -25,7 +24,7 @@ WHERE atthasmissing
 """
 
 
-class SchemaChangedError(RefusedError):
+class SchemaChangedError(TransferInterruptedError):
     """The source's schema is no longer the one that the export has described."""
 
     def __init__(self, change: str) -> None:
@@ -142,6 +141,16 @@ _VERSIONS_QUERY = "SELECT ARRAY({})".format(
         if c.version != _ROW_VERSION
     )
 )
+_CODE_VERSIONS_QUERY = f"""{_WITH_CLAUSE}
+SELECT ARRAY(SELECT hashoidextended(oid, xmin::text::int8) FROM (
+    SELECT oid, xmin FROM pg_proc WHERE pronamespace NOT IN {_IGNORED_SCHEMAS}
+    UNION ALL SELECT oid, xmin FROM pg_enum) versions)
+"""
+_TABLE_CATALOGS = {
+    *("pg_class", "pg_attribute", "pg_attrdef", "pg_constraint", "pg_index", "pg_sequence"),
+    *("pg_inherits", "pg_partitioned_table", "pg_trigger", "pg_rewrite", "pg_policy", "pg_type"),
+    *("pg_depend", "pg_description", "pg_statistic_ext", "pg_publication_rel"),
+}
 
 
 def build_write_queries(oldest_xid: str) -> list[str]:
@@ -160,6 +169,17 @@ class SchemaStamp(NamedTuple):
     values: list[str]
     added_columns: str
     versions: list[int]  # of the rows that a rewrite can make the youngest without changing them
+    code_versions: list[int]  # of the functions and the labels of enums
+
+    def find_global_change(self, earlier: "SchemaStamp") -> str | None:
+        """Return a changed catalog that can affect tables whose own catalog rows are the same."""
+        ignored_names = _TABLE_CATALOGS
+        if set(earlier.code_versions) <= set(self.code_versions):
+            ignored_names = ignored_names | {"pg_proc", "pg_enum"}
+        for catalog, before, after in zip(_CATALOGS, earlier.values, self.values, strict=True):
+            if before != after and catalog.name not in ignored_names:
+                return catalog.name
+        return None
 
 
 async def read_schema_stamp(session: SqlSession) -> SchemaStamp:
@@ -167,20 +187,17 @@ async def read_schema_stamp(session: SqlSession) -> SchemaStamp:
     queries = [query.replace(_ADDED_COLUMNS, added_columns) for query in _STAMP_QUERIES]
     values = await session.evaluate_queries(queries, _WITH_CLAUSE)
     versions = await session.fetch_value(_VERSIONS_QUERY.replace(_ADDED_COLUMNS, added_columns))
-    return SchemaStamp(queries, values, added_columns, versions)
+    code_versions = await session.fetch_value(_CODE_VERSIONS_QUERY)
+    return SchemaStamp(queries, values, added_columns, versions, code_versions)
 
 
-async def check_schema_stamp(
-    session: SqlSession,
-    expected: SchemaStamp,
-    find_dropped_object: Callable[[], Awaitable[str | None]],
-) -> None:
+async def check_schema_stamp(session: SqlSession, expected: SchemaStamp) -> None:
     actual = await session.evaluate_queries(expected.queries, _WITH_CLAUSE)
     for catalog, before, after in zip(_CATALOGS, expected.values, actual, strict=True):
         if before == after:
             continue
         if int(after.split()[0]) < int(before.split()[0]):
-            change = await find_dropped_object() or f"an object was dropped from {catalog.name}"
+            change = f"an object was dropped from {catalog.name}"
         else:
             version = catalog.version.replace(_ADDED_COLUMNS, expected.added_columns)
             change = await session.fetch_value(

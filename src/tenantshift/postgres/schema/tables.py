@@ -37,7 +37,7 @@ SELECT name, heap_bytes / current_setting('block_size')::int,
     heap_bytes + CASE WHEN heap_bytes > 0
         THEN coalesce(pg_relation_size(reltoastrelid), 0) ELSE 0 END,
     relispopulated, coalesce(pg_relation_filenode(c.oid), 0)::int8
-FROM unnest(%s::text[]) name JOIN pg_class c ON c.oid = name::regclass,
+FROM unnest(%s::text[]) name JOIN pg_class c ON c.oid = to_regclass(name),
     coalesce(CASE WHEN relispopulated THEN pg_relation_size(c.oid) END, 0) heap_bytes
 """
 """An unpopulated view cannot be read, and has dead rows if it was emptied during an import."""
@@ -291,9 +291,12 @@ async def read_tables(session: SqlSession) -> dict[str, SqlTable]:
 
 
 async def read_table_sizes(session: SqlSession, names: Collection[str]) -> dict[str, TableSize]:
-    """A size that is read after a snapshot was taken covers all rows of that snapshot."""
+    """A size that is read after a snapshot was taken covers all rows of that snapshot.
+
+    A table that has been dropped or renamed since then counts as empty.
+    """
     rows = await session.fetch_rows(_SIZES_QUERY, list(names))
-    return {name: TableSize(*size) for name, *size in rows}
+    return dict.fromkeys(names, TableSize()) | {name: TableSize(*size) for name, *size in rows}
 
 
 async def find_tables_newer_than_snapshot(

@@ -17,8 +17,10 @@ from tenantshift.postgres.schema.node_trees import (
 )
 from tenantshift.postgres.schema.stored_values import ContainerType
 from tenantshift.postgres.schema.tables import build_truncation
+from tenantshift.postgres.schema.type_oids import TYPE_PARTS
 from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.protocol.errors import RefusedError
 
 _CHANGES_QUERY = """
 SELECT changes.*
@@ -53,6 +55,13 @@ WHERE CASE WHEN oid >= 16384 AND relkind IN ('r', 'm') THEN pg_relation_size(oid
     AND oid IN (
         SELECT coalesce(indrelid, attrelid) FROM pg_attribute
         LEFT JOIN pg_index ON indexrelid = attrelid WHERE attrelid >= 16384 AND atttypid >= 16384)
+"""
+_STORING_TABLES_QUERY = f"""
+WITH RECURSIVE {TYPE_PARTS},
+types(oid) AS (SELECT unnest({{}}) UNION SELECT whole FROM parts JOIN types ON oid = part)
+SELECT c.oid::regclass::text FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+WHERE atttypid IN (TABLE types)
+    AND CASE WHEN relkind IN ('r', 'm') THEN pg_relation_size(c.oid) > 0 END LIMIT 1
 """
 _SET_RELATION_KIND = "UPDATE pg_class SET relkind = '{}' WHERE oid = {}::regclass"
 _DELETE_CATALOG_VALUES = """
@@ -90,7 +99,18 @@ ORDER BY 3 DESC
 async def renumber_types(session: SqlSession, builder: IndexBuilder, source_oids: str) -> None:
     """`source_oids` is from `read_used_type_oids`. No other session may have used the database."""
     await _delete_stored_values(session, builder)
-    changes: dict[int, int] = dict(await session.fetch_rows(_CHANGES_QUERY, source_oids))
+    await _assign_oids(session, dict(await session.fetch_rows(_CHANGES_QUERY, source_oids)))
+
+
+async def renumber_unstored_types(session: SqlSession, source_oids: str) -> None:
+    """Like `renumber_types` for a database with rows, none of which may have a changing type."""
+    changes = dict(await session.fetch_rows(_CHANGES_QUERY, source_oids))
+    for (name,) in await session.fetch_rows(_STORING_TABLES_QUERY.format(_format_oids(changes))):
+        raise RefusedError(f"table {name} has values of a type that was created again")
+    await _assign_oids(session, changes)
+
+
+async def _assign_oids(session: SqlSession, changes: Mapping[int, int]) -> None:
     required = set(changes.values())
     occupied = await session.fetch_rows(_EXISTING_OIDS_QUERY.format(_format_oids(required)))
     unused: list[int] = []

@@ -203,7 +203,12 @@ async def build_undo_statements(
         adjustments = filter(None, (*relation.storage_adjustments, relation.role_adjustment))
         if reverse_statements := [adjustment.reverse_statement for adjustment in adjustments]:
             statements += *reverse_statements, relation.build_cache_invalidation()
-    return statements + [text for (text,) in await session.fetch_rows(_FUNCTION_SETTINGS_QUERY)]
+    return statements + await build_function_resets(session)
+
+
+async def build_function_resets(session: SqlSession) -> list[str]:
+    """Return statements that restore the current settings of all functions."""
+    return [text for (text,) in await session.fetch_rows(_FUNCTION_SETTINGS_QUERY)]
 
 
 async def read_adjustments(session: SqlSession) -> tuple[list[Adjustment], list[AdjustedRelation]]:

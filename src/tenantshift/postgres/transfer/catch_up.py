@@ -58,13 +58,13 @@ class CatchUp:
         self._change_counts = (0, 0)  # the stream's, at the start of the last two rounds
         self._growth = 1.0  # the last round's duration, divided by that of the one before it
 
-    async def copy_changes(self, verify_whole_tables: bool = False) -> None:
+    async def copy_changes(self) -> None:
         """Run one round. If it outlasts the previous one, do not wait for its end to throttle."""
         previous_seconds, stream = self._rounds.last_round_seconds, self._rounds.stream
         self._change_counts = self._change_counts[1], stream.change_count if stream else 0
         monitor = asyncio.create_task(self._monitor_round(max(previous_seconds, self._max_seconds)))
         try:
-            await self._rounds.copy_changes(verify_whole_tables)
+            await self._rounds.copy_changes()
         finally:
             await cancel_tasks(monitor)
         self._growth = self._rounds.last_round_seconds / previous_seconds

@@ -8,13 +8,14 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from tenantshift.concurrency.tasks import cancel_tasks, discard_future
+from tenantshift.postgres.schema.stamp import SchemaChangedError
 from tenantshift.postgres.schema.tables import SqlTable
 from tenantshift.postgres.sql.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.sql.server import POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer.change_parser import ChangeParser
 from tenantshift.postgres.transfer.changes import ChangeSet
-from tenantshift.protocol.errors import RefusedError, TransferInterruptedError
+from tenantshift.protocol.errors import TransferInterruptedError
 
 BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 SLOT_PREFIX = "tenantshift_"
@@ -179,7 +180,7 @@ class ChangeStream:
         if self.is_started:
             versions = set(await session.fetch_rows(_SCHEMA_VERSIONS_QUERY))
             for name, _ in sorted(versions - self._schema_versions):
-                raise RefusedError(f"the schema changed during the move: schema {name}")
+                raise SchemaChangedError(f"schema {name}")
 
     async def begin_snapshot(self, session: SqlSession, query: str = "SELECT ''") -> bytes:
         """Open the transaction whose snapshot `read_changes` catches up with.
@@ -201,6 +202,10 @@ class ChangeStream:
         self._awaited_xids.clear()
         self._previous_snapshot, self._snapshot = self._snapshot, snapshot
         return value
+
+    def discard_snapshot(self) -> None:
+        """Reverse the last `begin_snapshot`, whose changes have not been read."""
+        self._snapshot = self._previous_snapshot
 
     async def read_changes(self, tables: Mapping[str, SqlTable]) -> ChangeSet:
         """Return exactly the changes that the current snapshot adds to the previous one."""

@@ -145,7 +145,7 @@ class Export:
         self._fencing = self._start_task(self._block_writes())
         await self._wait_for_task(self._fencing)
         await reach_task_failpoint("postgres.after_fence")
-        self._copying = self._start_task(self._rounds.copy_changes())
+        self._copying = self._start_task(self._rounds.copy_last_changes())
         await self._wait_for_task(self._copying)
         return self._sender.get_freeze_point()
 
@@ -212,9 +212,9 @@ class Export:
         await self._is_admitted.wait()
         server, database = self._server, self._database
         self._properties = properties = await read_properties(server, database)
-        is_resumed = await self._open_import() is not ImportState.NEW
+        state = await self._open_import()
         is_scanned = self._move.is_stage_only or (
-            is_resumed and footprint.size_bytes <= MAX_SCANNED_BYTES
+            state is not ImportState.NEW and footprint.size_bytes <= MAX_SCANNED_BYTES
         )
         starts = []
         if self._move.strategy is Strategy.STREAM and not is_scanned:
@@ -235,7 +235,9 @@ class Export:
             self._is_dumped,
         )
         settings = await read_owner_settings(server, database, self._session)
-        reader = SourceReader(self._session, settings.statement_values["search_path"])
+        reader = SourceReader(
+            self._session, settings.statement_values["search_path"], schema.find_change
+        )
         await reader.prepare_session()
         self._rounds = RoundCopier(self._session, reader, schema, self._stream, self._sender)
         self._cleanup.callback(self._rounds.close)
@@ -243,18 +245,14 @@ class Export:
         self._catch_up = CatchUp(
             self._move, self._rounds, throttle, self._start_stream, lambda: self._may_cut_over
         )
-        try:
+        async with schema.explain_failures():
             await self._rounds.copy_everything(
-                footprint, original_name, settings, is_resumed, self._move.is_stage_only
+                footprint, original_name, settings, state, self._move.is_stage_only
             )
-        except RefusedError:
-            if schema.is_session_idle:  # PostgreSQL prints definitions from its newest catalogs.
-                await schema.check_catalogs()  # So a change explains a mismatch.
-            raise
         await reach_task_failpoint("postgres.after_first_round")
         if self._move.is_stage_only:
             return
-        await self._catch_up.copy_changes(verify_whole_tables=True)
+        await self._catch_up.copy_changes()
         if self._request_rate >= MIN_TENANT_RATE:
             await self._sender.add_step(AwaitImports("the database"))
             await self._sender.verify_results()

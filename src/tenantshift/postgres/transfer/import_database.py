@@ -13,13 +13,19 @@ from msgspec.structs import replace
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.lifecycle.import_checkpoints import ImportCheckpoints
+from tenantshift.postgres.lifecycle.import_schemas import read_import_schema, store_import_schema
 from tenantshift.postgres.lifecycle.usage import UsageTracker
-from tenantshift.postgres.schema.definition import SchemaDefinition
+from tenantshift.postgres.schema.detached_storage import MissingValues
 from tenantshift.postgres.schema.environment import CollationCheck, check_environment
 from tenantshift.postgres.schema.index_builds import IndexBuilder
 from tenantshift.postgres.schema.libraries import check_preloaded_libraries
+from tenantshift.postgres.schema.migration import migrate_database
 from tenantshift.postgres.schema.properties import apply_properties, reset_properties
-from tenantshift.postgres.schema.relation_oids import read_relation_oids, store_former_oids
+from tenantshift.postgres.schema.relation_oids import (
+    read_relation_oids,
+    skip_former_oids,
+    store_former_oids,
+)
 from tenantshift.postgres.schema.restore import PACED_SERVER_SESSION_COUNT
 from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.schema.schema_roles import resolve_roles
@@ -29,14 +35,20 @@ from tenantshift.postgres.sql.quoting import quote_identifier
 from tenantshift.postgres.sql.server import APPLICATION_NAME, PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.state.names import DatabaseNames, format_database_name
+from tenantshift.postgres.transfer.adjustments import build_function_resets
 from tenantshift.postgres.transfer.checkpoints import ImportCheckpointer
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
-from tenantshift.postgres.transfer.messages import BeginImport, ImportState
+from tenantshift.postgres.transfer.messages import (
+    AlterSchema,
+    BeginImport,
+    CreateDatabase,
+    ImportState,
+)
 from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.postgres.transfer.vacuum_counters import reset_vacuum_counters
 from tenantshift.postgres.transfer.writer import TargetWriter
 from tenantshift.postgres.upgrades.comparison import UpgradePlan, apply_upgrade
-from tenantshift.protocol.errors import RefusedError, TransferInterruptedError
+from tenantshift.protocol.errors import RefusedError, TenantshiftError, TransferInterruptedError
 from tenantshift.protocol.types import CopyId, Footprint
 
 MAX_SESSION_COUNT = 8
@@ -85,8 +97,16 @@ class _ImportCheckpoint(Struct, frozen=True):
     identity: bytes  # from `_compute_identity`
     fingerprint: str  # of the schema
     changed_characters: bytes  # the digest of the `CollationCheck` that the rows have passed
+    role_oids: list[int]  # of the schema's roles
+    type_digest: bytes  # of `BeginImport.type_oids`
+    is_unverified: bool = False  # whether a patch has altered the schema since its verification
     upgrade_statements: list[str] = []  # those that have changed the schema since
+    function_resets: list[str] = []  # reverse the `upgrade_statements` that alter functions
     undo_statements: list[str] | None = None  # reverse any adjustments; None for a closed import
+
+
+def _hash_types(step: BeginImport) -> bytes:
+    return hashlib.sha256((step.type_oids or "").encode()).digest()
 
 
 def build_interruption_error(copy: CopyId) -> TransferInterruptedError:
@@ -153,14 +173,18 @@ class ImportDatabase:
         if self._predicted_template:
             await self._open_new_database()
 
-    async def confirm_schema(self, schema: SchemaDefinition, has_failed_load: bool) -> bool:
+    async def confirm_schema(self, creation: CreateDatabase, has_failed_load: bool) -> bool:
         """Return False if the database had to be created now, and therefore has no rows."""
-        context, step = self._context, self._first_step
+        context, step, schema = self._context, self._first_step, creation.schema
         self._schema = schema
-        if self._checkpoint:
-            is_kept = self._checkpoint.fingerprint == schema.fingerprint and (
-                await read_relation_oids(self.sessions[0])
-            ).isdisjoint(step.former_oids)
+        if checkpoint := self._checkpoint:
+            if (checkpoint.fingerprint, checkpoint.type_digest) == (
+                schema.fingerprint,
+                _hash_types(step),
+            ):
+                is_kept = await self._avoids_former_oids()
+            else:
+                is_kept = await self._migrate_schema(creation.missing_values, []) is not None
         else:
             predicted = self._predicted_template
             is_kept = bool(predicted and context.templates.check_prediction(predicted, schema))
@@ -168,29 +192,108 @@ class ImportDatabase:
             await self._drop_database()
             await context.templates.create_database(self.name, step, self._roles, schema)
             await self._open_new_database()
-        await store_former_oids(self._server, self.name, step.former_oids)
         self.collations.check_ascii()
         if not self._checkpoint:
             context.checkpointer.add_files(step.footprint.file_count)
-            identity = await self._compute_identity()
-            self._checkpoint = _ImportCheckpoint(
-                identity, schema.fingerprint, self.collations.digest
-            )
-        await self._store_checkpoint(is_closed=False)
+            self._checkpoint = self._describe_schema(await self._compute_identity())
+        await self._record_schema()
         return is_kept and not has_failed_load
 
+    async def alter_schema(self, step: AlterSchema) -> list[bool]:
+        """Call between two rounds. Return whether each of the step's tables has kept its rows."""
+        self._schema, self.state = step.schema, ImportState.CLOSED
+        self._first_step = replace(
+            self._first_step, former_oids=step.former_oids, type_oids=step.type_oids
+        )
+        kept_flags = await self._migrate_schema(step.missing_values, step.table_names)
+        if kept_flags is None:
+            raise TransferInterruptedError("the target cannot follow a change to the schema")
+        await self._record_schema()
+        return kept_flags
+
+    async def handle_failure(self, error: RefusedError) -> RefusedError:
+        """A wrong patch can cause any error, so the next transfer then creates a new database."""
+        is_patched = self._checkpoint and self._checkpoint.is_unverified
+        if not is_patched or isinstance(error, TransferInterruptedError):
+            return error
+        logger.warning("import_patch_failed", copy=str(self._copy), error=str(error))
+        with contextlib.suppress(TenantshiftError):  # The next transfer would come here again.
+            await self._write_checkpoint(b"")
+        return TransferInterruptedError(f"the target's patched schema is discarded: {error}")
+
     async def finish_first_round(self) -> None:
-        """Verify the schema, and extend the reservation to what the import uses."""
-        assert self._checkpoint is not None
-        checks = [self._extend_reservation()]
+        """Verify the schema, and extend the reservation to what the import uses.
+
+        The first round of an altered schema also counts.
+        """
+        checkpoint, checks = self._checkpoint, [self._extend_reservation()]
+        assert checkpoint is not None
         if self.state is not ImportState.CLOSED:
             await reset_vacuum_counters(self.sessions)
-            if not self._checkpoint.upgrade_statements:
-                verifier = self._context.templates.verifier
-                checks.append(verifier.verify_schema(self.sessions[0], self._schema, self._roles))
+        is_verified = self.state is ImportState.CLOSED and not checkpoint.is_unverified
+        if not is_verified and not checkpoint.upgrade_statements:
+            verifier = self._context.templates.verifier
+            checks.append(verifier.verify_schema(self.sessions[0], self._schema, self._roles))
         self.close_sessions(kept_count=2)
         async with self._context.pacer.admit_statement():
             await gather_all(checks)
+        if checkpoint.is_unverified:
+            self._checkpoint = replace(checkpoint, is_unverified=False)
+            await self._store_checkpoint(is_closed=False)
+
+    def _describe_schema(self, identity: bytes) -> _ImportCheckpoint:
+        return _ImportCheckpoint(
+            identity,
+            self._schema.fingerprint,
+            self.collations.digest,
+            [role.oid for role in self._roles],
+            _hash_types(self._first_step),
+        )
+
+    async def _record_schema(self) -> None:
+        await store_former_oids(self._server, self.name, self._first_step.former_oids)
+        await store_import_schema(self._server, self.name, self._schema)
+        await self._store_checkpoint(is_closed=False)
+
+    async def _avoids_former_oids(self) -> bool:
+        oids = await read_relation_oids(self.sessions[0])
+        return oids.isdisjoint(self._first_step.former_oids)
+
+    async def _migrate_schema(
+        self, missing_values: MissingValues, table_names: list[str]
+    ) -> list[bool] | None:
+        """Return `MigrationResult.kept_flags`, or None if the database must be created again."""
+        server, step, checkpoint = self._server, self._first_step, self._checkpoint
+        assert checkpoint is not None
+        await self._write_checkpoint(b"")
+        if not (old_schema := await read_import_schema(server, checkpoint.fingerprint)):
+            return None
+        if checkpoint.function_resets:
+            await self.sessions[0].execute(*checkpoint.function_resets)
+        self.close_sessions()
+        await Fence(server, self.name).terminate_sessions()
+        await reset_properties(server, self.name)
+        await skip_former_oids(server, step.former_oids, step.footprint.file_count)
+        try:
+            result = await migrate_database(
+                server,
+                self._context.templates.restorer,
+                await server.open_session(self.name, step.properties.client_encoding),
+                old_schema,
+                self._schema,
+                step.type_oids,
+                missing_values,
+                table_names,
+            )
+        except RefusedError as error:
+            logger.warning("import_patch_failed", copy=str(self._copy), error=str(error))
+            return None
+        await self._open_sessions()
+        await self._create_writer()
+        self.writer.expect_suspended_indexes(result.unanalyzed_names)
+        self._checkpoint = replace(self._describe_schema(checkpoint.identity), is_unverified=True)
+        logger.info("import_patched", copy=str(self._copy))
+        return result.kept_flags if await self._avoids_former_oids() else None
 
     async def apply_upgrade(self, plan: UpgradePlan) -> None:
         """Every transfer repeats the plan's checks. Its statements run only once."""
@@ -205,9 +308,12 @@ class ImportDatabase:
             await self._write_checkpoint(b"")
             if applied:
                 raise TransferInterruptedError("the statements of the upgrade have changed")
+        resets = await build_function_resets(admin_session) if plan.statements else []
         await apply_upgrade(self._server, admin_session, worker_session, plan)
         if plan.statements:
-            self._checkpoint = replace(self._checkpoint, upgrade_statements=plan.statements)
+            self._checkpoint = replace(
+                self._checkpoint, upgrade_statements=plan.statements, function_resets=resets
+            )
             await self.writer.read_undo_statements()
             await self._store_checkpoint(is_closed=False)
 
@@ -228,12 +334,10 @@ class ImportDatabase:
 
     async def _compute_identity(self) -> bytes:
         """Return a hash of what the stored rows and indexes depend on, apart from the schema."""
-        step, environment = self._first_step, self._first_step.environment
+        environment = self._first_step.environment
         inputs = (
             await self._server.fetch_column(_OID_QUERY, self.name),
             self._server.major_version,
-            self._roles,
-            step.type_oids,
             environment.major_version,
             environment.file_hashes,
             environment.zone_hashes,
@@ -258,7 +362,10 @@ class ImportDatabase:
 
     async def _reopen_database(self, checkpoint: _ImportCheckpoint) -> bool:
         """Return False if the database cannot be continued."""
-        if checkpoint.identity != await self._compute_identity():
+        # A schema can gain or lose roles, but the others must keep their positions.
+        role_pairs = zip(self._roles, checkpoint.role_oids, strict=False)
+        has_same_roles = all(role.oid == oid for role, oid in role_pairs)
+        if not has_same_roles or checkpoint.identity != await self._compute_identity():
             return False
         try:
             await reset_properties(self._server, self.name)

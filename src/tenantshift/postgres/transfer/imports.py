@@ -8,7 +8,6 @@ from collections.abc import Iterable, Iterator
 
 from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.postgres.lifecycle.partial_imports import PartialImports
-from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.tables import read_table_sizes
 from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.transfer import messages
@@ -140,7 +139,7 @@ class Import:
                     results += await self._run_sequential_steps(adjacent)
             await self._mark_complete(steps)
         except RefusedError as error:
-            return error
+            return await self._database.handle_failure(error)
         return [result for result in results if result is not None]
 
     async def _mark_partial(self, steps: list[messages.Step]) -> None:
@@ -214,7 +213,13 @@ class Import:
                     await database.begin_import(step)
                     self._attach_sessions()
                 case messages.CreateDatabase():
-                    await self._confirm_schema(step.schema)
+                    await self._confirm_schema(step)
+                case messages.AlterSchema():
+                    await self._parallel.close()
+                    kept_flags = await database.alter_schema(step)
+                    self._has_finished_round = False
+                    self._attach_sessions()
+                    return "".join(str(int(flag)) for flag in kept_flags)
                 case messages.TableStep():
                     return await self._run_table_step(step, session or database.sessions[0])
                 case messages.ListFilledTables(table_names=names):
@@ -290,10 +295,11 @@ class Import:
                 while awaited_copies & context.unloaded_copies and not context.usage.has_traffic():
                     await asyncio.sleep(IMPORT_POLL_INTERVAL_SECONDS)
 
-    async def _confirm_schema(self, schema: SchemaDefinition) -> None:
+    async def _confirm_schema(self, step: messages.CreateDatabase) -> None:
         early_steps, self._early_steps = self._early_steps or [], None
-        if not await self._database.confirm_schema(schema, self._has_early_error):
-            self._attach_sessions()
+        has_rows = await self._database.confirm_schema(step, self._has_early_error)
+        self._attach_sessions()
+        if not has_rows:
             await self._start_parallel_steps(early_steps)
 
     def _attach_sessions(self) -> None:

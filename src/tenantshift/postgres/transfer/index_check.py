@@ -153,6 +153,13 @@ class IndexCheck:
         self._stop_words: list[str] = []
         self.table_names: set[str] = set()
 
+    def list_changed_tables(self, earlier: "IndexCheck") -> set[str]:
+        """Return the tables with an index that `earlier` did not have."""
+        known_oids = {index.oid for indexes in earlier._indexes.values() for index in indexes}
+        return {
+            n for n, items in self._indexes.items() if any(i.oid not in known_oids for i in items)
+        }
+
     def list_unproven_tables(self) -> set[str]:
         """Return the tables whose index entries can depend on settings or on other tables."""
         return {

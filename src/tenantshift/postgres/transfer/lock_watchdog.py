@@ -13,7 +13,7 @@ from tenantshift.concurrency.tasks import discard_future
 from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import APPLICATION_NAME, PostgresServer
 from tenantshift.postgres.sql.session import SqlError, SqlSession
-from tenantshift.protocol.errors import RefusedError, UnavailableError
+from tenantshift.protocol.errors import RefusedError, TransferInterruptedError, UnavailableError
 
 MIN_BLOCKED_SECONDS = 0.025
 MAX_BLOCKED_SECONDS = 0.5
@@ -39,13 +39,8 @@ SELECT greatest({MIN_BLOCKED_SECONDS},
     least({MAX_BLOCKED_SECONDS}, min(nullif(extract(epoch FROM value::interval), 0)) / 2))::float8
 FROM timeouts
 """
-# A schema change rolls the move back anyway, so it need not wait. A table's rewrite does not.
-_IS_MIGRATION = (
-    "query ~* '(^|[;/\n])[[:space:]]*(alter|drop|create or replace)[[:space:]]' "
-    "AND query !~* '[[:<:]](truncate|vacuum|refresh|cluster|reindex)[[:>:]]'"
-)
 # A cycle through several of the application's sessions can be noticed by an earlier waiter.
-# CREATE INDEX CONCURRENTLY waits for a snapshot's `virtualxid`, and always rolls the move back.
+# CREATE INDEX CONCURRENTLY waits for a snapshot's `virtualxid`.
 _WATCH = f"""
 DECLARE blocked_pid int; own_pids int[];
 BEGIN
@@ -53,15 +48,15 @@ WHILE EXISTS (SELECT FROM pg_stat_get_activity({{pid}})) LOOP
     SELECT waiter.pid, ARRAY(SELECT pid FROM pg_stat_get_activity(NULL)
                              WHERE {_IS_AGENT} AND pid = ANY(blockers))
     INTO blocked_pid, own_pids
-    FROM (SELECT pid, datid, pg_blocking_pids(pid), {_IS_MIGRATION} FROM pg_stat_get_activity(NULL)
+    FROM (SELECT pid, datid, pg_blocking_pids(pid) FROM pg_stat_get_activity(NULL)
           WHERE wait_event_type = 'Lock' AND wait_event IN ('relation', 'virtualxid')
             AND backend_type = 'client backend' AND NOT {_IS_AGENT}
             AND datid = (SELECT datid FROM pg_stat_get_activity({{pid}})) OFFSET 0
-    ) waiter(pid, datid, blockers, is_migration), pg_stat_get_activity(NULL) own
+    ) waiter(pid, datid, blockers), pg_stat_get_activity(NULL) own
     WHERE own.pid = ANY(blockers) AND own.datid = waiter.datid AND {_IS_AGENT} AND EXISTS (
         SELECT FROM pg_locks l WHERE NOT granted AND (
-            l.pid = waiter.pid AND (locktype = 'virtualxid' OR is_migration
-                OR waitstart < clock_timestamp() - make_interval(secs => {{timeout}}))
+            l.pid = waiter.pid
+                AND waitstart < clock_timestamp() - make_interval(secs => {{timeout}})
             OR own.wait_event_type = 'Lock' AND l.pid = ANY(pg_blocking_pids(own.pid))))
     LIMIT 1;
     IF FOUND THEN
@@ -75,7 +70,7 @@ END
 """
 
 
-class LockConflictError(RefusedError):
+class LockConflictError(TransferInterruptedError):
     """The agent has given way to one of the application's statements."""
 
 

@@ -5,6 +5,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from tenantshift.postgres.schema.definition import SchemaDefinition
+from tenantshift.postgres.schema.detached_storage import MissingValues
 from tenantshift.postgres.schema.environment import DatabaseEnvironment
 from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.roles import DatabaseRoles
@@ -68,6 +69,20 @@ class CreateDatabase(BaseStep, frozen=True):
     """
 
     schema: SchemaDefinition
+    missing_values: MissingValues = {}  # for a database that an earlier transfer has left
+
+
+class AlterSchema(BaseStep, frozen=True):
+    """Begins a round whose snapshot has another schema. The end of that round verifies it.
+
+    Adds a digit for each of `table_names` to the reply, which is 1 if the table has kept its rows.
+    """
+
+    schema: SchemaDefinition
+    missing_values: MissingValues
+    former_oids: list[int]
+    type_oids: str | None
+    table_names: list[str]
 
 
 class TableStep(BaseStep, frozen=True):
@@ -199,6 +214,7 @@ Step = (
     | CloseImport
     | BeginImport
     | CreateDatabase
+    | AlterSchema
     | ClearTable
     | DeleteRows
     | LoadRows

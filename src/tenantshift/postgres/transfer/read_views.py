@@ -82,11 +82,11 @@ class ReadView(NamedTuple):
         name = self.relation_name
         columns = "last_value, is_called" if self.is_sequence else f"ctid, xmin, t.*::{name} AS r"
         columns, limit = ("", " LIMIT 0") if self.is_empty else (columns, "")
-        message = quote_literal(f"the schema changed during the move: relation {name}")
+        message = quote_literal(f"relation {name} was renamed")
         check = f"""BEGIN IF NOT EXISTS (
             SELECT FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)
             WHERE ev_class = '{self.name}'::regclass AND refobjid = {self.relation_oid}::oid)
-        THEN RAISE '%', {message}; END IF; END"""
+        THEN RAISE undefined_table USING MESSAGE = {message}; END IF; END"""
         return [
             f"CREATE VIEW {self.name} AS SELECT {columns} FROM ONLY {name} t{limit}",
             f"DO LANGUAGE {language} {quote_literal(check)}",

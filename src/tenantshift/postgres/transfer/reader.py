@@ -1,7 +1,7 @@
 """Reads a tenant's relations on the source, without running its code as a superuser."""
 
 from collections import defaultdict
-from collections.abc import AsyncIterator, Container, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Container, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from tenantshift.postgres.schema.confinement import (
@@ -14,6 +14,7 @@ from tenantshift.postgres.schema.confinement import (
 from tenantshift.postgres.schema.differences import format_acceptance_fix, is_accepted
 from tenantshift.postgres.schema.session_language import provide_language
 from tenantshift.postgres.schema.settings import build_setting_statement
+from tenantshift.postgres.schema.stamp import SchemaChangedError
 from tenantshift.postgres.schema.substitute_owner import (
     INLINING_ROLE,
     SUBSTITUTE_OWNER,
@@ -48,8 +49,8 @@ MAX_INSPECTED_TABLE_COUNT = VIEW_BATCH_SIZE // 2
 """Each table needs up to two views, and only the first batch of them ends with its session."""
 
 _WITHOUT_INDEXES = {f"enable_{scan}": "off" for scan in ("indexscan", "bitmapscan", "nestloop")}
-_DATATYPE_MISMATCH_SQLSTATE = "42804"
-_UNDEFINED_OBJECT_SQLSTATES = ("42P01", "42703")  # a relation, a column
+_CHANGED_RELATION_SQLSTATES = ("42P01", "42703", "42804")  # no relation, no column, another type
+_ALL_RELATIONS = "the tables and sequences"
 _CATALOG_PREFIX = "pg_catalog.pg_"
 
 # The reading role is the owner, or a superuser's substitute. It is that superuser only if the
@@ -118,15 +119,32 @@ class SourceReader:
     unprivileged role reads through a superuser's temporary view.
     """
 
-    def __init__(self, session: SqlSession, search_path: str) -> None:
-        """`search_path` is that of the database's own sessions."""
+    def __init__(
+        self,
+        session: SqlSession,
+        search_path: str,
+        find_change: Callable[[], Awaitable[object]] | None = None,
+    ) -> None:
+        """`search_path` is that of the database's own sessions.
+
+        `find_change` tells an error that DDL has caused from one that a function has raised.
+        """
         self._session = session
         self._search_path = search_path
+        self._find_change = find_change
         self._access: dict[str, _Access] = {}
         self._access_rows: list[tuple[Any, ...]] = []
         self._has_preparation = False
         self._prepared_names: set[str] | None = None
         self._accepted_differences: set[str] = set()
+        self.stale_names: set[str] = set()
+        """Relations that DDL has changed since the snapshot, so that a read has omitted rows."""
+
+    async def reset_session(self) -> None:
+        """Repeat `prepare_session` after a schema change."""
+        await self._session.execute("DEALLOCATE ALL", "DISCARD TEMP")
+        self._access, self._prepared_names = {}, None
+        await self.prepare_session()
 
     async def prepare_session(self, inspected_tables: Container[str] | None = None) -> None:
         """Create the temporary objects. The session must not be in a transaction.
@@ -175,7 +193,12 @@ class SourceReader:
         await self._session.execute(SUPPRESS_EVENT_TRIGGERS, *functions, _DELETE_ROLE_DEPENDENCIES)
         if inspected_tables is None:
             await drop_read_views(self._session)
-        await create_read_views(self._session, views, language)
+        try:
+            await create_read_views(self._session, views, language)
+        except SqlError as error:
+            if error.sqlstate in _CHANGED_RELATION_SQLSTATES:
+                raise SchemaChangedError(str(error)) from None
+            raise
 
     async def check_relations_unchanged(self) -> None:
         """Run in the first snapshot. The schema stamp detects only the changes after it."""
@@ -183,14 +206,14 @@ class SourceReader:
         expected, actual = ({row[0]: row for row in items} for items in (self._access_rows, rows))
         for name in sorted(expected.keys() | actual.keys()):
             if expected.get(name) != actual.get(name):
-                raise RefusedError(f"the schema changed during the move: relation {name}")
+                raise SchemaChangedError(f"relation {name}")
 
     def _get_access(self, name: str) -> _Access:
         if name in self._access:
             return self._access[name]
         if name.startswith(_CATALOG_PREFIX):
             return _Access(None, name)
-        raise RefusedError(f"the schema changed during the move: relation {name}")
+        raise SchemaChangedError(f"relation {name}")
 
     def get_source(self, name: str) -> str:
         """Return the FROM item by which a query must refer to the relation `name`."""
@@ -217,8 +240,10 @@ class SourceReader:
             async for chunk in self._run_statements(statements):
                 yield chunk
         except SqlError as error:
-            if error.sqlstate in (*_UNDEFINED_OBJECT_SQLSTATES, _DATATYPE_MISMATCH_SQLSTATE):
-                raise SqlError(f"the schema changed during the move: {name}: {error}") from None
+            may_be_ddl = error.sqlstate in _CHANGED_RELATION_SQLSTATES
+            if may_be_ddl and self._find_change and await self._find_change():
+                self.stale_names.add(name)
+                return
             failure = SqlError(f"cannot read {name}: {explain_error(error)}")
             failure.sqlstate = error.sqlstate
             raise failure from None
@@ -242,7 +267,8 @@ class SourceReader:
     async def evaluate_queries(self, *groups: QueryGroup) -> dict[str, bytes]:
         """Return the single value of each query, by the name of its relation.
 
-        This takes one round trip, and a repeated call reuses the plans.
+        This takes one round trip, and a repeated call reuses the plans. The value of a stale
+        relation is empty.
         """
         statements: list[str] = []
         ordered_names: list[str] = []
@@ -260,9 +286,25 @@ class SourceReader:
                     statements += self._build_batch(role_oid, batch, type_name), "ROLLBACK TO scan"
         if not statements:
             return {}
-        chunks = self._read_statements("the tables and sequences", *statements)
+        subject = ordered_names[0] if len(ordered_names) == 1 else _ALL_RELATIONS
+        chunks = self._read_statements(subject, *statements)
         results = [value async for chunk in chunks for (value,) in chunk.parse_rows()]
-        return dict(zip(ordered_names, results, strict=True))
+        if len(results) == len(ordered_names):
+            return dict(zip(ordered_names, results, strict=True))
+        if len(ordered_names) == 1:
+            return {subject: b""}
+        # A failed statement may not have been prepared.
+        await self._session.execute("DEALLOCATE ALL")
+        self._prepared_names = None if self._prepared_names is None else set()
+        values: dict[str, bytes] = {}
+        for half in (set(ordered_names[::2]), set(ordered_names[1::2])):
+            values |= await self.evaluate_queries(
+                *(
+                    QueryGroup({n: query for n, query in queries.items() if n in half}, type_name)
+                    for queries, type_name in groups
+                )
+            )
+        return values
 
     def _build_batch(self, role_oid: int | None, queries: list[str], type_name: str) -> str:
         query = f"SELECT pg_catalog.unnest(ARRAY[({'), ('.join(queries)})])"

@@ -54,7 +54,7 @@ class TableReconciler:
     async def reconcile_tables(
         self, tables: Sequence[SqlTable], reindexed_names: Collection[str] = ()
     ) -> set[str]:
-        """Return the names of the tables that differed. Their sizes must be current.
+        """Return the names of the tables that were copied whole. Their sizes must be current.
 
         The target builds the expression indexes of `reindexed_names` again.
         """
@@ -75,7 +75,8 @@ class TableReconciler:
         for table in changed:
             if not await self._repair_table(table, results[table.name], digests[table.name]):
                 await self._rows.replace_tables([table])
-        return {table.name for table in (*changed, *replaced)}
+                replaced.append(table)
+        return {table.name for table in replaced}
 
     async def _compare_tables(
         self, tables: Sequence[SqlTable], reindexed_names: Collection[str]

@@ -7,12 +7,16 @@ with a new version. The last round runs under the freeze.
 
 import asyncio
 import contextlib
-from collections.abc import Collection
+from collections.abc import Collection, Set
+from typing import NamedTuple
 
+import structlog
 from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import gather_all, gather_pair
 from tenantshift.postgres.schema.settings import OwnerSettings
+from tenantshift.postgres.schema.stamp import SchemaChangedError
+from tenantshift.postgres.schema.table_shapes import TableShape, compare_shapes, read_table_shapes
 from tenantshift.postgres.schema.tables import (
     VERSIONS_HASH_QUERY,
     SqlTable,
@@ -22,15 +26,23 @@ from tenantshift.postgres.schema.tables import (
 )
 from tenantshift.postgres.schema.type_oids import build_type_oid_assignment
 from tenantshift.postgres.sql.binary_copy import fetch_fields, format_copy_out
-from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT, ChangeStream
 from tenantshift.postgres.transfer.changes import ChangeSet, LocatorKind
 from tenantshift.postgres.transfer.index_check import IndexCheck
 from tenantshift.postgres.transfer.large_objects import LARGE_OBJECT_TABLES
-from tenantshift.postgres.transfer.messages import CheckUpgrade, Execute, FinishRound, ReportVersion
+from tenantshift.postgres.transfer.messages import (
+    AlterSchema,
+    CheckUpgrade,
+    Execute,
+    FinishRound,
+    ImportState,
+    ReportVersion,
+)
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.reconciliation import TableReconciler
 from tenantshift.postgres.transfer.row_checks import RowChecks
+from tenantshift.postgres.transfer.row_samples import has_equal_sample
 from tenantshift.postgres.transfer.row_versions import MAX_UNTRACKED_BYTES, RowVersionScanner
 from tenantshift.postgres.transfer.rows import RowCopier
 from tenantshift.postgres.transfer.schema_export import SchemaExport
@@ -38,11 +50,30 @@ from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.postgres.transfer.sequences import SequenceCopier
 from tenantshift.postgres.transfer.statistics import send_statistics
 from tenantshift.postgres.transfer.text_check import TextCheck
-from tenantshift.protocol.errors import RefusedError
+from tenantshift.postgres.upgrades.comparison import UpgradePlan
+from tenantshift.protocol.errors import CutoverBlockedError, FailureCause, MoveWaitingError
 from tenantshift.protocol.failpoints import reach_task_failpoint
 from tenantshift.protocol.types import Footprint
 
+MAX_FOLLOWED_CHANGE_COUNT = 20
+"""In a row. The move then waits, and keeps its import."""
+MAX_DESCRIPTION_ATTEMPTS = 10
+MAX_COMPARED_BYTES = 32 << 20
+"""After ADD COLUMN, only a sample of a larger table is compared."""
+MAX_LOGGED_COUNT = 20
+
 _VERSION_SUBJECT = "the major version"
+
+logger = structlog.get_logger()
+
+
+class _Catalogs(NamedTuple):
+    """What the rounds derive from one schema."""
+
+    tables: dict[str, SqlTable]
+    shapes: dict[str, TableShape]
+    index_check: IndexCheck
+    type_assignment: str | None
 
 
 class RoundCopier:
@@ -72,6 +103,7 @@ class RoundCopier:
         self._tables: dict[str, SqlTable] = {}
         self._versions: dict[str, str] = {}
         self._versions_hash = b""
+        self._needs_verification = True
         self._patched_tables: set[str] = set()  # changed row by row since their last full digest
         self._round_started_at = self.last_round_seconds = 0.0
         self.recopied_keyless_tables: list[str] = []
@@ -89,44 +121,32 @@ class RoundCopier:
         footprint: Footprint,
         original_name: str | None,
         settings: OwnerSettings,
-        is_resumed: bool,
+        state: ImportState,
         is_only_round: bool,
     ) -> None:
         """With `is_only_round`, omit what the transfer that cuts over would have to repeat."""
-        self._versions_hash = await self._begin_round()
-        await self._reader.check_relations_unchanged()
-        if self.stream:
-            await self.stream.check_schema_names(self._session)
-        snapshot = await self._session.fetch_value("SELECT pg_export_snapshot()")
-        self._schema.start_copy(snapshot, footprint, original_name)
-        self._tables = await self._schema.read_tables(self._session) | LARGE_OBJECT_TABLES
+        self._settings = settings
+        self._schema.start_copy(await self._begin_schema_round(), footprint, original_name)
+        catalogs = await self._read_catalogs(is_only_round and state is ImportState.NEW)
+        self._accept_catalogs(catalogs)
         if self.stream and self.stream.is_started:
             self.stream.read_ahead(self._tables)
-        self._versions = await read_table_versions(self._session)
-        tables = await self._measure_tables(self._tables)
-        await self._sequences.read_initial_states()
-        index_check = IndexCheck(self._session, self._reader, settings)
-        if is_resumed:
-            await index_check.read_indexes()
-            await self._sequences.read_target_states()
-            await self._reconciler.reconcile_tables(tables, index_check.list_unproven_tables())
-        else:
+        tables = filled = await self._measure_tables(self._tables)
+        if state is ImportState.NEW:
             await self._rows.fill_tables(tables)
-        if assignment := await build_type_oid_assignment(self._session):
-            await self._sender.add_step(Execute("the OIDs of row types", assignment))
-            # Only a text form can depend on the OID of a type.
-            names = self._add_routed_siblings([t.name for t in tables if not t.is_binary])
-            await self._rows.verify_tables(self._session, [t for t in tables if t.name in names])
-        await send_statistics(self._session, self._sender, tables)
+        else:
+            await self._sequences.read_target_states()
+            unproven_names = catalogs.index_check.list_unproven_tables()
+            names = await self._reconciler.reconcile_tables(tables, unproven_names)
+            filled = [t for t in tables if t.name in names or state is ImportState.INTERRUPTED]
+        await self._complete_tables(catalogs, filled)
         states = await self._reader.evaluate_queries(self._sequences.state_queries)
         await self._sequences.send_changes(states)
         await self._sender.flush()
         if is_only_round:
             await self._finish_round()
             return
-        if not is_resumed:
-            await index_check.read_indexes()
-        self._row_checks.add_check(index_check)
+        self._row_checks.add_check(catalogs.index_check)
         await self._row_checks.check_whole_tables()
         is_streaming = self.stream and self.stream.is_started
         await self._scanner.record_tables(
@@ -134,44 +154,185 @@ class RoundCopier:
         )
         await self._sender.add_step(ReportVersion(_VERSION_SUBJECT))
         self._sender.expect_result(_VERSION_SUBJECT, None)
-        target_version = int((await self._finish_round())[_VERSION_SUBJECT])
-        if target_version != self._session.major_version:
-            plan, sampler = await self._schema.plan_upgrade(target_version)
-            await self._sender.add_step(CheckUpgrade("the database", plan))
-            await self._sender.verify_results()
-            self._row_checks.add_check(TextCheck(sampler, self._reader, self._sender))
+        self._target_version = int((await self._finish_round())[_VERSION_SUBJECT])
+        await self._check_upgrade(await self._plan_upgrade())
 
-    async def copy_changes(self, verify_whole_tables: bool = False) -> None:
-        """Each round verifies the rows that it copies.
+    async def copy_changes(self) -> None:
+        """Run one round, after those that follow any changes to the schema.
 
-        `verify_whole_tables` also detects a row that it should have copied and did not.
+        Each round verifies the rows that it copies. The first of these calls also compares the
+        changed tables whole, which detects a row that it should have copied and did not.
         """
-        # A schema change is reported first, because it explains a failure to copy rows.
-        checks = self._schema.check_catalogs(), self._schema.check_shared_objects()
-        await gather_all([*checks, self._copy_changed_rows(verify_whole_tables)])
+        async with self._schema.explain_failures():
+            for _ in range(MAX_FOLLOWED_CHANGE_COUNT):
+                await gather_all([self._schema.find_change(), self._schema.check_shared_objects()])
+                if self._schema.known_change:
+                    await self._follow_schema_change()
+                elif await self._try_round():
+                    return
+        raise CutoverBlockedError(
+            "the schema changes faster than the copy follows it: pause the migrations briefly",
+            cause=FailureCause.TENANT,
+        )
 
-    async def _copy_changed_rows(self, verify_whole_tables: bool) -> None:
+    async def copy_last_changes(self) -> None:
+        """Run the round of the freeze. A schema change has the cutover repeated."""
+        async with self._schema.explain_failures():
+            checks = self._schema.find_change(), self._schema.check_shared_objects()
+            await gather_all([*checks, self._try_round()])
+        if change := self._schema.known_change:
+            raise MoveWaitingError(str(change))
+
+    async def _try_round(self) -> bool:
+        """Return False, and copy nothing, if the snapshot may have tables of a newer schema."""
+        if self._schema.known_change:
+            return False
         versions_hash = await self._begin_round()
-        with contextlib.closing(await self._find_changes(versions_hash)) as changes:
-            if verify_whole_tables:  # Their hashes could differ, although no comparison does.
+        if versions_hash != self._versions_hash and await self._schema.find_change():
+            await self._abandon_round()
+            return False
+        rewritten_names = await self._find_rewritten_tables(versions_hash)
+        await self._copy_changed_rows(rewritten_names, self._needs_verification)
+        if self._needs_verification:
+            names, self._patched_tables = self._add_routed_siblings(self._patched_tables), set()
+            await self._rows.verify_tables(self._session, await self._measure_tables(names))
+        await self._finish_round()
+        self._needs_verification = False
+        return True
+
+    async def _copy_changed_rows(
+        self, rewritten_names: set[str], is_verified: bool, omitted_names: Set[str] = frozenset()
+    ) -> None:
+        """`omitted_names` are among `rewritten_names`, and the caller copies those tables."""
+        with contextlib.closing(await self._find_changes(rewritten_names)) as changes:
+            if is_verified:  # Their hashes could differ, although no comparison does.
                 changes.invalid_tables |= changes.tables_with_nan
-            replaced_names = self._add_routed_siblings(changes.invalid_tables)
-            patched_names = changes.locator_kinds.keys() - replaced_names
+            replaced_names = self._add_routed_siblings(changes.invalid_tables & self._tables.keys())
+            patched_names = (changes.locator_kinds.keys() & self._tables.keys()) - replaced_names
             patched = [self._tables[name] for name in sorted(patched_names)]
             failed = await self._rows.apply_changes(changes, patched)
             await self._row_checks.check_changed_rows(changes, patched)
         replaced_names |= self._add_routed_siblings({table.name for table in failed})
-        replaced = await self._measure_tables(replaced_names)
+        stale_names = self._add_routed_siblings(self._reader.stale_names & self._tables.keys())
+        replaced = await self._measure_tables(replaced_names - omitted_names - stale_names)
         await self._rows.replace_tables(replaced)
         await self._row_checks.check_whole_tables(replaced_names)
         self.recopied_keyless_tables = [
             t.name for t in replaced if not t.key and t.size.size_bytes > MAX_UNTRACKED_BYTES
         ]
         self._patched_tables = (self._patched_tables | patched_names) - replaced_names
-        if verify_whole_tables:
-            names, self._patched_tables = self._add_routed_siblings(self._patched_tables), set()
-            await self._rows.verify_tables(self._session, await self._measure_tables(names))
+
+    async def _follow_schema_change(self) -> None:
+        """Run a round that alters the target's schema. See journal/design/following-ddl.md."""
+        step, catalogs = await self._describe_schema_change()
+        changes = compare_shapes(self._tables, self._shapes, catalogs.tables, catalogs.shapes)
+        stale_names, self._reader.stale_names = self._reader.stale_names, set()
+        earlier_check = self._index_check
+        self._accept_catalogs(catalogs)
+        await self._sender.add_step(replace(step, table_names=list(self._tables)))
+        self._sender.expect_result(step.subject, None)
+        await self._sender.flush()
+        await self._measure_tables(self._tables)
+        self._row_checks.add_check(
+            catalogs.index_check, catalogs.index_check.list_changed_tables(earlier_check)
+        )
+        plan = await self._plan_upgrade()
+        kept_flags = (await self._sender.verify_results())[step.subject]
+        emptied_names = {n for n, flag in zip(self._tables, kept_flags, strict=True) if flag == "0"}
+        names = changes.altered_names | emptied_names | (stale_names & self._tables.keys())
+        names = self._add_routed_siblings(names)
+        await self._sequences.read_target_states()
+        await self._copy_changed_rows(names, is_verified=False, omitted_names=names)
+        for table in await self._measure_tables(changes.extended_names - names):
+            self._patched_tables.add(table.name)
+            is_large = table.size.size_bytes > MAX_COMPARED_BYTES
+            if not (is_large and await has_equal_sample(self._reader, self._sender, table)):
+                names.add(table.name)
+        tables = await self._measure_tables(names)
+        filled_names = await self._reconciler.reconcile_tables(tables) | emptied_names
+        await self._complete_tables(catalogs, [t for t in tables if t.name in filled_names], names)
         await self._finish_round()
+        await self._check_upgrade(plan)
+        logger.info("schema_change_followed", compared_tables=sorted(names)[:MAX_LOGGED_COUNT])
+
+    async def _describe_schema_change(self) -> tuple[AlterSchema, _Catalogs]:
+        """Begin a round whose schema has lasted until it was described."""
+        for remaining_count in reversed(range(MAX_DESCRIPTION_ATTEMPTS)):
+            await self._schema.check_no_concurrent_ddl()
+            try:
+                await self._reader.reset_session()
+                step = await self._schema.describe_change(await self._begin_schema_round())
+                catalogs = await self._read_catalogs(is_first_copy=False)
+                await self._schema.accept_change()
+                return step, catalogs
+            except (SchemaChangedError, SqlError):
+                await self._abandon_round()
+                if not remaining_count:
+                    raise
+        raise AssertionError("MAX_DESCRIPTION_ATTEMPTS is not positive")
+
+    async def _begin_schema_round(self) -> str:
+        """Begin a round that reads the catalogs again, and return its exported snapshot."""
+        self._versions_hash = await self._begin_round()
+        await self._reader.check_relations_unchanged()
+        if self.stream:
+            await self.stream.check_schema_names(self._session)
+        return str(await self._session.fetch_value("SELECT pg_export_snapshot()"))
+
+    async def _abandon_round(self) -> None:
+        """The round has sent no step, and has read no change."""
+        if not self._session.is_idle:
+            await self._session.execute("ROLLBACK")
+            if self.stream and self.stream.is_started:
+                self.stream.discard_snapshot()
+
+    async def _read_catalogs(self, is_first_copy: bool) -> _Catalogs:
+        """This precedes the rows, because later DDL would change what PostgreSQL prints.
+
+        `is_first_copy` says that the round neither follows nor precedes another one.
+        """
+        session = self._session
+        tables = await self._schema.read_tables(session) | LARGE_OBJECT_TABLES
+        await self._sequences.read_initial_states()
+        index_check = IndexCheck(session, self._reader, self._settings)
+        shapes = {}
+        if not is_first_copy:
+            await index_check.read_indexes()
+            self._versions = await read_table_versions(session)
+            shapes = await read_table_shapes(session)
+        return _Catalogs(tables, shapes, index_check, await build_type_oid_assignment(session))
+
+    def _accept_catalogs(self, catalogs: _Catalogs) -> None:
+        self._tables.clear()  # The stream's deferred changes share this dictionary.
+        self._tables.update(catalogs.tables)
+        self._patched_tables &= catalogs.tables.keys()
+        self._shapes, self._index_check = catalogs.shapes, catalogs.index_check
+
+    async def _complete_tables(
+        self, catalogs: _Catalogs, filled: list[SqlTable], names: Collection[str] | None = None
+    ) -> None:
+        """Send what follows the rows of `names`, or of all tables. `filled` were copied whole."""
+        if assignment := catalogs.type_assignment:
+            await self._sender.add_step(Execute("the OIDs of row types", assignment))
+            # Only a text form can depend on the OID of a type.
+            tables = [t for t in self._tables.values() if names is None or t.name in names]
+            names = self._add_routed_siblings([t.name for t in tables if not t.is_binary])
+            await self._rows.verify_tables(self._session, [t for t in tables if t.name in names])
+        await send_statistics(self._session, self._sender, filled)
+
+    async def _plan_upgrade(self) -> UpgradePlan | None:
+        if self._target_version == self._session.major_version:
+            return None
+        plan, sampler = await self._schema.plan_upgrade(self._target_version)
+        check = TextCheck(sampler, self._reader, self._sender)
+        check.table_names &= self._tables.keys()  # The plan can be newer than the snapshot.
+        self._row_checks.add_check(check)
+        return plan
+
+    async def _check_upgrade(self, plan: UpgradePlan | None) -> None:
+        if plan:
+            await self._sender.add_step(CheckUpgrade("the database", plan))
+            await self._sender.verify_results()
 
     def _add_routed_siblings(self, names: Collection[str]) -> set[str]:
         """The target mixes the rows of the partitions that share a `routing_parent`."""
@@ -210,12 +371,11 @@ class RoundCopier:
         previous, self._versions = self._versions, await read_table_versions(self._session)
         self._versions_hash = versions_hash
         for name in sorted(previous.keys() ^ self._versions.keys()):
-            raise RefusedError(f"the schema changed during the move: table {name}")
+            raise SchemaChangedError(f"table {name}")
         return {name for name, _ in previous.items() - self._versions.items()}
 
-    async def _find_changes(self, versions_hash: bytes) -> ChangeSet:
+    async def _find_changes(self, rewritten_names: set[str]) -> ChangeSet:
         """Also send the sequences, while the stream's changes are on their way."""
-        rewritten_names = await self._find_rewritten_tables(versions_hash)
         stream = self.stream if self.stream and self.stream.covers_previous_snapshot else None
         scanned = [t for t in self._tables.values() if not (stream and t.is_logged)]
         hashed = [table for table in scanned if table.name not in rewritten_names]

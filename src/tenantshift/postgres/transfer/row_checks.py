@@ -24,18 +24,25 @@ class RowChecks:
     def __init__(self, session: SqlSession) -> None:
         """`session` has the rounds' snapshots."""
         self._session = session
-        self._checks: list[RowCheck] = []
-        self._new_checks: list[RowCheck] = []
+        self._checks: dict[type, RowCheck] = {}
+        self._unchecked_names: dict[type, set[str]] = {}
         self._previous_xmin = ""
 
-    def add_check(self, check: RowCheck) -> None:
-        """The next `check_whole_tables` applies it to all rows."""
-        if check.table_names:
-            self._new_checks.append(check)
+    def add_check(self, check: RowCheck, changed_names: Collection[str] = ()) -> None:
+        """Replace the check of the same type, if any.
+
+        The next `check_whole_tables` applies it to `changed_names`, and to each table that the
+        replaced check has not covered.
+        """
+        kind = type(check)
+        checked_names = self._checks[kind].table_names if kind in self._checks else set()
+        checked_names = checked_names - self._unchecked_names.get(kind, set()) - set(changed_names)
+        self._checks[kind], self._unchecked_names[kind] = check, check.table_names - checked_names
 
     async def check_changed_rows(self, changes: ChangeSet, tables: Sequence[SqlTable]) -> None:
-        for check in self._checks:
-            for table in (table for table in tables if table.name in check.table_names):
+        for check_type, check in self._checks.items():
+            names = check.table_names - self._unchecked_names[check_type]
+            for table in (table for table in tables if table.name in names):
                 kind = changes.locator_kinds[table.name]
                 for rows in changes.iterate_new_rows(table.name):
                     condition = build_locator_condition(table, kind, rows.locators)
@@ -48,12 +55,10 @@ class RowChecks:
         return f"pg_catalog.age(t.xmin) <= pg_catalog.age('{self._previous_xmin}'::pg_catalog.xid)"
 
     async def check_whole_tables(self, replaced_names: Collection[str] = ()) -> None:
-        for check in (*self._checks, *self._new_checks):
-            is_new = check in self._new_checks
+        for kind, check in self._checks.items():
             for name in sorted(check.table_names):
-                if is_new or name in replaced_names:
+                if name in self._unchecked_names[kind] or name in replaced_names:
                     await check.check_rows(name, ALL_ROWS)
-        self._checks += self._new_checks
-        self._new_checks = []
-        if self._checks:
+            self._unchecked_names[kind] = set()
+        if any(check.table_names for check in self._checks.values()):
             self._previous_xmin = await self._session.fetch_value(_SNAPSHOT_XMIN_QUERY)

@@ -108,6 +108,7 @@ class RowCopier:
             for table in group:
                 digest = digest.combine(await hash_chunks(self._reader.read_table(table)))
             is_outdated = await find_tables_newer_than_snapshot(session, group)
+            is_outdated |= {table.name for table in group} & self._reader.stale_names
             self._sender.expect_result(name, None if is_outdated else str(digest))
 
     async def apply_changes(self, changes: ChangeSet, tables: Sequence[SqlTable]) -> list[SqlTable]:

@@ -62,7 +62,7 @@ class SequenceCopier:
     async def send_changes(self, values: Mapping[str, bytes]) -> None:
         """`values` has the results of `state_queries`."""
         known = self._target_states
-        states = {name: values[name].decode() for name in known}
+        states = {name: values[name].decode() for name in known if values[name]}
         changed = [name for name, state in states.items() if state != known[name]]
         known.update(states)
         for start in range(0, len(changed), RELATION_BATCH_SIZE):

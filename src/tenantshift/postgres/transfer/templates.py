@@ -18,7 +18,7 @@ from tenantshift.postgres.lifecycle.usage import UsageTracker
 from tenantshift.postgres.schema.catalog_statistics import analyze_grown_catalogs
 from tenantshift.postgres.schema.definition import RestoreEntry, SchemaDefinition
 from tenantshift.postgres.schema.features import read_features
-from tenantshift.postgres.schema.patch import MAX_PATCHED_FRACTION, PatchBase
+from tenantshift.postgres.schema.patch import PatchBase
 from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.relation_oids import (
     read_relation_oids,
@@ -47,6 +47,8 @@ from tenantshift.protocol.preflight import find_missing_features
 from tenantshift.protocol.types import Footprint
 
 MAX_TEMPLATE_COUNT = 8
+MAX_PATCHED_FRACTION = 0.4
+"""Of the new schema's entries. A patch runs in one session, and a whole restore in several."""
 IDLE_TIMEOUT_SECONDS = 15.0
 BUSY_SERVER_IDLE_TIMEOUT_SECONDS = 180.0
 """Longer than the gap between two drains, because a restore there is slow and delays tenants."""
@@ -97,7 +99,7 @@ class TemplateCache:
         self, server: PostgresServer, ledger: LocalLedger, usage: UsageTracker, pacer: ImportPacer
     ) -> None:
         self._server = server
-        self._restorer = SchemaRestorer(server, usage.has_traffic, pacer.admit_statement)
+        self.restorer = SchemaRestorer(server, usage.has_traffic, pacer.admit_statement)
         self.verifier = SchemaVerifier(server)
         self._pacer = pacer
         self._creation_lock = asyncio.Lock()
@@ -177,11 +179,14 @@ class TemplateCache:
             if template.fingerprint == schema.fingerprint:
                 if await self._copy_template(database, name, step, roles):
                     return
-            elif (patch := await asyncio.to_thread(template.base.build_patch, entries)) and (
-                await self._copy_template(database, name, step, roles)
+            elif (
+                (patch := await asyncio.to_thread(template.base.build_patch, entries))
+                and patch.added_count <= MAX_PATCHED_FRACTION * len(entries)
+                and await self._copy_template(database, name, step, roles)
             ):
                 try:
-                    await self._restorer.run_script(database, patch)
+                    script = patch.preamble + patch.guards + patch.script
+                    await self.restorer.run_script(database, script)
                     oids = await self._verify_database(database, step.properties, schema, roles)
                     if oids.isdisjoint(step.former_oids):
                         return
@@ -371,7 +376,7 @@ class TemplateCache:
             if reserved_oids:
                 async with self._open_paced_session(database, encoding) as session:
                     await reserve_oids(session, reserved_oids)
-            await self._restorer.restore_schema(database, schema)
+            await self.restorer.restore_schema(database, schema)
             if reserved_oids:
                 async with self._open_paced_session(database, encoding) as session:
                     await release_oids(session)

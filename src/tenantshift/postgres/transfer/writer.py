@@ -133,6 +133,11 @@ class TargetWriter:
                 self._relations[_add_quotes(name)].append(relation)
         await self.read_undo_statements()
 
+    def expect_suspended_indexes(self, table_names: Iterable[str]) -> None:
+        """Have the end of the round build their indexes as their owners, and analyze them."""
+        self._builder.has_suspended_indexes = True
+        self.unanalyzed_names.update(table_names)
+
     async def read_undo_statements(self) -> None:
         """Call between two rounds."""
         relations = {r.oid: r for items in self._relations.values() for r in items}.values()
