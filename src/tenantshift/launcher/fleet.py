@@ -75,8 +75,8 @@ class MovesConfig(Section, frozen=True, kw_only=True):
     ] = 120.0
     max_concurrent_cutovers: Annotated[
         Annotated[int, Meta(ge=1, le=1_000)],
-        describe_key("Staged moves that catch up and cut over on one server at once."),
-    ] = 2
+        describe_key("The most staged moves that catch up and cut over on one server at once."),
+    ] = 8
     pacing: Annotated[
         bool, describe_key("Stand-in servers slow copies and deletions to protect live latency.")
     ] = True

@@ -70,7 +70,7 @@ def plan_drain(
     """
     inventory = (yield [source]).get(source)
     if inventory is None:
-        return Plan([], f"server {source} is unreachable")
+        return Plan([], f"server {source} is unreachable", is_delayed=True)
     fleet = fleet.copy_with_usage(fleet.usage.copy())
     chained: list[PlannedMove] = []
     if chain_target is not None:

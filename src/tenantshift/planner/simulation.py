@@ -15,6 +15,7 @@ from tenantshift.planner.balance import (
     SMALL_ROUND_MOVE_COUNT,
     BalancePolicy,
     CampaignServers,
+    is_balanced,
     plan_balance,
 )
 from tenantshift.planner.campaign import (
@@ -60,6 +61,7 @@ class Timing:
     move_files_per_second: float = 5_000.0
     move_bytes_per_second: float = 50e6
     server_files_per_second: float = 15_000.0
+    staging_files_per_second: float | None = None  # None: `server_files_per_second`
     source_files_per_second: float | None = None  # None: see `SOURCE_SPEED_FACTOR`
     fleet_files_per_second: float = inf
     conversion_seconds: float = 2.0
@@ -153,6 +155,7 @@ class Simulation:
         }
         self._jobs: list[_Job] = []
         self._is_stalled = False
+        self._drain_blockers: dict[str, str] = {}  # by server
         self._chain_targets: dict[str, str] = {}  # by source
         self._running: list[tuple[float, int, str, _Job, PlannedMove | None]] = []
         self._sequence = itertools.count()
@@ -249,7 +252,8 @@ class Simulation:
             self.outcome.blocked_reason = None
             spares = select_new_spares(self._fleet, stages, spare_count)
             self._fleet.is_spare |= self._fleet.build_mask(spares)
-            yield from self.run_balance(REFILL_POLICY)
+            if not (spare_count and is_balanced(self._fleet)):
+                yield from self.run_balance(REFILL_POLICY)
 
     def _count_new_chains(self, selection: DrainSelection, server_count: int) -> int:
         is_new = self._fleet.build_mask(set(selection.servers).difference(selection.targets))
@@ -270,7 +274,10 @@ class Simulation:
         if plan.moves:
             self._start_job(server, plan)
         elif plan.blocked_reason:
-            self.outcome.blocked_reason = plan.blocked_reason
+            self._drain_blockers[server] = plan.blocked_reason
+            self.outcome.blocked_reason = "\n".join(dict.fromkeys(self._drain_blockers.values()))
+        else:
+            self._drain_blockers.pop(server, None)
         is_running = any(job.source == server for job in self._jobs)
         return not (plan.blocked_reason or is_running)
 
@@ -386,12 +393,13 @@ class Simulation:
         """Model each shared resource as a queue that serves moves in the order of their starts."""
         now, timing = self.outcome.duration_seconds, self._timing
         finish_time, rate_limit = now + timing.compute_move_seconds(move), ""
-        source_rate = timing.source_files_per_second or (
-            SOURCE_SPEED_FACTOR * timing.server_files_per_second
-        )
+        target_rate, target_limit = timing.server_files_per_second, "server_files_per_second"
+        if move.target in job.staged_counts and timing.staging_files_per_second:
+            target_rate, target_limit = timing.staging_files_per_second, "staging_files_per_second"
+        source_rate = timing.source_files_per_second or SOURCE_SPEED_FACTOR * target_rate
         for resource, rate, name in (
             (move.source, source_rate, "source_files_per_second"),
-            (move.target, timing.server_files_per_second, "server_files_per_second"),
+            (move.target, target_rate, target_limit),
             (None, timing.fleet_files_per_second, "fleet_files_per_second"),
         ):
             time = max(self._busy_until.get(resource, now), now) + move.file_count / rate

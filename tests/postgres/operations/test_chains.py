@@ -8,6 +8,7 @@ from tests.postgres.support.connections import (
     assert_nothing_leaked,
     connect_to_server,
     create_postgres_cluster,
+    get_primary_instance,
     list_instances,
 )
 from tests.postgres.support.unsynced import read_fsync_settings
@@ -86,3 +87,24 @@ def test_tenant_that_fits_only_on_the_staging_server_makes_it_durable(create_clu
 
     assert cluster.count_tenants_by_server() == {"db-1": 3}
     assert_nothing_leaked(cluster)
+
+
+def test_every_blocker_is_named_before_the_campaign_starts(create_cluster):
+    cluster = create_chain_cluster(create_cluster, 3, replica_count=2)
+    tenants = [cluster.create_tenants(name, file_count=0)[0] for name in ("db-0", "db-1")]
+    for tenant in tenants:
+        cluster.run_json("tenant", "pin", tenant)
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute("CREATE DATABASE reports")
+    primary = get_primary_instance(cluster, "db-1")
+    next(item for item in list_instances(cluster, "db-1") if item.name != primary.name).kill()
+    missing_standby = "db-1 has 0 streaming"
+    wait_until(lambda: missing_standby in cluster.run_command("status").stdout, "it is reported")
+
+    reason = cluster.run_json(*CAMPAIGN, "--dry-run")["blocked_reason"]
+    warnings = cluster.run_command(*CAMPAIGN, "--yes", "--detach").stderr
+
+    for expected in (*tenants, "reports", missing_standby):
+        assert expected in reason
+    assert "reports" in warnings
+    assert missing_standby in warnings

@@ -1,6 +1,7 @@
 """Campaigns whose empty servers stage copies. The stand-in takes the part of PostgreSQL."""
 
 import asyncio
+import contextvars
 from collections import Counter
 
 import pytest
@@ -77,7 +78,7 @@ async def test_marked_spare_stays_empty_and_is_replaced_by_the_rebuilt_server(re
     assert await region.get_server_fields("tenant_count") == [0, 20]
 
 
-@simulate_region([30, 0])
+@simulate_region([30, 0], orchestrator_settings={"max_concurrent_cutovers": 2})
 async def test_drain_stages_every_tenant_before_two_cut_over_at_a_time(region):
     await region.run_operation(admin.DrainSpec(servers=["db-0"]))
     timelines = [times for _, times in await list_timelines(region)]
@@ -194,3 +195,78 @@ async def test_dry_run_has_the_moves_of_the_campaign(region):
     await region.run_operation(CAMPAIGN)
     planned = Counter((move.source, move.target) for move in plan.moves)
     assert planned == count_pairs(await region.list_moves())
+
+
+STAGING_FAILPOINTS = [
+    "orchestrator.before_staging_sync",
+    "orchestrator.after_staging_sync",
+    "orchestrator.before_staging_cutovers",
+    "orchestrator.before_resume",
+    "orchestrator.after_resume",
+]
+
+
+def inject_faults(region, list_victims):
+    """Cut the power of `list_victims(node)` once at each failpoint. Return those not reached."""
+    remaining = set(STAGING_FAILPOINTS)
+
+    context = contextvars.copy_context()  # A callback in a victim's context would die with it.
+
+    def handle_failpoint(node, name):
+        if name in remaining:
+            remaining.remove(name)
+            for victim in list_victims(node):
+                region.loop.call_later(1, victim.start, context=context)
+                victim.cut_power()
+
+    region.handle_failpoint = handle_failpoint
+    return remaining
+
+
+@simulate_region([10, 10, 0])
+async def test_campaign_survives_its_orchestrators_crash_in_each_step(region):
+    remaining = inject_faults(region, lambda node: [node])
+    view = await region.run_operation(CAMPAIGN)
+    assert not remaining
+    assert (view.succeeded_move_count, view.rolled_back_move_count) == (20, 0)
+
+
+@simulate_region([10, 10, 0])
+async def test_campaign_survives_power_losses_of_servers_and_catalog_in_each_step(region):
+    remaining = inject_faults(region, lambda _: [region.catalog, *region.members])
+    view = await region.run_operation(CAMPAIGN)
+    assert not remaining
+    assert view.succeeded_move_count == 20
+    assert await region.get_server_fields("tenant_count") == [10, 0, 10]
+
+
+async def restore_catalog(region, snapshot):
+    region.catalog.kill()
+    region.catalog.replace_disk(snapshot)
+    region.catalog.start()
+    await asyncio.sleep(30)
+    update = admin.RegionUpdate(moves_paused=False)
+    await region.retry_admin_call(lambda api: api.region_admin.update_region(update))
+
+
+@simulate_region([40, 10, 0])
+async def test_lost_catalog_leaves_no_staged_copy(region):
+    await pause_while_staging(region, CAMPAIGN)
+    await restore_catalog(region, None)
+    await asyncio.sleep(10)
+    assert await region.get_server_fields("reserved_file_count") == [0, 0, 0]
+    await region.run_operation(CAMPAIGN)
+
+
+@simulate_region([40, 10, 0])
+async def test_catalog_from_during_staging_finishes_the_drain(region):
+    operation_id, _ = await pause_while_staging(region, admin.DrainSpec(servers=["db-0"]))
+    snapshot = region.catalog.snapshot_disk()
+    await region.control_operation(operation_id, "resume")
+    while not (await region.get_operation(operation_id)).succeeded_move_count:
+        await asyncio.sleep(0.001)
+    await restore_catalog(region, snapshot)
+    await region.control_operation(operation_id, "resume")
+    view = await region.wait_for_state(operation_id, "succeeded")
+    assert not view.staging_phases
+    assert (await region.get_server_fields("tenant_count"))[0] == 0

@@ -1,5 +1,7 @@
 """Commands that start and list operations."""
 
+import contextlib
+import time
 from datetime import UTC, datetime
 from typing import Annotated
 
@@ -27,7 +29,12 @@ from tenantshift.cli.parameters import (
 from tenantshift.cli.session import CommandSession
 from tenantshift.cli.waiting import get_deadline, wait_for_operation
 from tenantshift.protocol import admin
-from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, RefusedError
+from tenantshift.protocol.errors import (
+    InvalidRequestError,
+    NotFoundError,
+    RefusedError,
+    TenantshiftError,
+)
 from tenantshift.protocol.types import Strategy
 from tenantshift.runtime.admin_client import AdminClient
 
@@ -171,6 +178,8 @@ def rebuild_servers(
         client: spec if labels else replace(spec, servers=group) for client, group in groups.items()
     }
     selected = formatting.format_names([name for group in groups.values() for name in group])
+    if not dry_run:
+        _print_server_blockers(session, specs)
     question = f"Drain, erase and refill {selected}?"
     session.confirm_action(question, assume_yes=yes or dry_run or not specs)
     _run_operation(session, specs, detach=detach, dry_run=dry_run, timeout_seconds=timeout)
@@ -200,6 +209,15 @@ def _select_servers(
         if labels.items() <= server.labels.items():
             groups.setdefault(session.fleet.regions[server.region], []).append(server.name)
     return groups
+
+
+def _print_server_blockers(session: CommandSession, specs: RegionalSpecs) -> None:
+    """This only warns. A refusal is left to the submission, which may attach to an open rebuild."""
+    for client, spec in specs.items():
+        with contextlib.suppress(TenantshiftError):
+            path, deadline = "/v1/server-blockers", time.monotonic()
+            for reason in client.call("POST", path, list[str], spec, deadline=deadline):
+                session.print_note(f"Warning: this will block the rebuild: {reason}")
 
 
 def _run_operation(

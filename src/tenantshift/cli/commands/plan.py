@@ -78,6 +78,9 @@ def plan_campaign(
     server_files_per_second: Annotated[
         float, _build_timing_option("Files that all moves into one server create together.")
     ] = _DEFAULT_TIMING.server_files_per_second,
+    staging_files_per_second: Annotated[
+        float | None, _build_timing_option("The same while it stages. Default: no faster.")
+    ] = None,
     source_files_per_second: Annotated[
         float | None,
         _build_timing_option("The same for its outbound moves. Default: 2.5 times that."),
@@ -102,6 +105,7 @@ def plan_campaign(
         move_files_per_second=move_files_per_second,
         move_bytes_per_second=move_bytes_per_second,
         server_files_per_second=server_files_per_second,
+        staging_files_per_second=staging_files_per_second,
         source_files_per_second=source_files_per_second,
         fleet_files_per_second=fleet_files_per_second or math.inf,
         conversion_seconds=conversion_seconds,

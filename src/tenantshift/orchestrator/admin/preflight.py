@@ -2,11 +2,12 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from tenantshift.catalog.records import ServerRecord
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
 from tenantshift.orchestrator.admin.upgrade_preflight import find_upgrade_problems
@@ -22,6 +23,7 @@ from tenantshift.protocol.preflight import (
     InspectDatabases,
     ListDatabases,
 )
+from tenantshift.protocol.problems import STANDBY_MISSING, Problem
 
 REQUEST_TIMEOUT_SECONDS = 300.0
 DATABASES_PER_REQUEST = 128
@@ -74,6 +76,37 @@ async def find_unmanaged_data(core: OrchestratorCore, server: str) -> list[Findi
     )
 
 
+async def list_server_blockers(
+    core: OrchestratorCore, drained: Sequence[str], targets: Sequence[str] = ()
+) -> list[str]:
+    """Return what would block a drain or conversion of `drained`, or the moves to `targets`.
+
+    Unlike a dry run, this inspects no tenant, so it takes little time.
+    """
+    fleet, reasons, inspected = core.fleet, [], []
+    for server in map(fleet.get_server, (*drained, *targets)):
+        if not fleet.is_available(server):
+            reasons.append(f"server {server.name} is unavailable: start it")
+            continue
+        reasons += [
+            f"{problem.message}: {problem.next_step}"
+            for problem in fleet.list_reported_problems(server)
+            if problem.blocks_imports and _blocks_operation(problem, server, drained)
+        ]
+        if server.name in drained and DRIVERS[server.driver].has_named_databases:
+            inspected.append(server.name)
+    for findings in await gather_all(find_unmanaged_data(core, name) for name in inspected):
+        reasons += [f"{finding.problem}: {finding.fix}" for finding in findings]
+    return list(dict.fromkeys(reasons))
+
+
+def _blocks_operation(problem: Problem, server: ServerRecord, drained: Sequence[str]) -> bool:
+    """Of the problems that stop imports, only a missing standby also stops a source's cutovers."""
+    if server.name not in drained:
+        return True
+    return problem.kind == STANDBY_MISSING and not server.limits.allow_degraded_evacuation
+
+
 async def add_move_blockers(core: OrchestratorCore, plan: PlanView, is_drain: bool) -> PlanView:
     """Add to `blocked_reason` each problem that would roll back a PostgreSQL move of `plan`.
 
@@ -89,13 +122,9 @@ async def add_move_blockers(core: OrchestratorCore, plan: PlanView, is_drain: bo
     results = await gather_all(
         _list_blockers(core, *item, disconnections) for item in sorted(targets.items())
     )
-    sealed = [
-        name
-        for name in plan.servers
-        if is_drain and DRIVERS[core.fleet.get_server(name).driver].has_named_databases
-    ]
-    for findings in await gather_all(find_unmanaged_data(core, name) for name in sealed):
-        results.append([f"{finding.problem}: {finding.fix}" for finding in findings])
+    if is_drain:
+        others = {move.target for move in plan.moves}.difference(plan.servers)
+        results.append(await list_server_blockers(core, plan.servers, sorted(others)))
     reasons = filter(None, itertools.chain([plan.blocked_reason], *results))
     return msgspec.structs.replace(
         plan, blocked_reason="\n".join(reasons) or None, disconnections=disconnections

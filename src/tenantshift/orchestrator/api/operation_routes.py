@@ -1,9 +1,14 @@
 """Routes for operations and moves."""
 
-from tenantshift.orchestrator.admin.preflight import add_move_blockers
+import asyncio
+
+from tenantshift.orchestrator.admin.preflight import add_move_blockers, list_server_blockers
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import HttpRouteTable
 from tenantshift.protocol import admin
+from tenantshift.protocol.errors import UnavailableError
+
+SERVER_CHECK_TIMEOUT_SECONDS = 5.0
 
 routes = HttpRouteTable()
 
@@ -47,6 +52,18 @@ async def preview_operation(context: AdminContext, body: admin.OperationSpec) ->
     plan = await services.operations.preview_operation(body)
     is_drain = isinstance(body, admin.DrainSpec | admin.RebuildSpec)
     return await add_move_blockers(services.core, plan, is_drain)
+
+
+@routes.add_route("POST", "/v1/server-blockers", is_read_only=True)
+async def check_servers(context: AdminContext, body: admin.OperationSpec) -> list[str]:
+    """List what the servers of a drain or rebuild would block. Unlike a preview, this is fast."""
+    services = context.get_services()
+    try:
+        async with asyncio.timeout(SERVER_CHECK_TIMEOUT_SECONDS):
+            servers = await services.operations.select_servers(body)
+            return await list_server_blockers(services.core, servers)
+    except TimeoutError:
+        raise UnavailableError("a server did not answer in time; try a dry run") from None
 
 
 @routes.add_route("GET", "/v1/queued-moves")

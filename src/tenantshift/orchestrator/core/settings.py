@@ -29,8 +29,8 @@ class OrchestratorSettings(ProcessSettings, frozen=True, kw_only=True):
         float, Meta(gt=0, description="a cutover that sessions block for this long escalates")
     ] = 120.0
     max_concurrent_cutovers: Annotated[
-        int, Meta(ge=1, description="staged moves that catch up on one server at once")
-    ] = 2
+        int, Meta(ge=1, description="most staged moves that catch up on one server at once")
+    ] = 8
     rebalancer_enabled: Annotated[bool, Meta(description="rebalance continuously")] = True
     rebalancer_dead_band: Annotated[
         float, Meta(ge=0, description="deviation from the mean that continuous rebalancing ignores")

@@ -2,12 +2,15 @@
 
 import asyncio
 import itertools
+from collections.abc import Sequence
+from functools import partial
 
 from tenantshift.catalog.client import Catalog
 from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION
 from tenantshift.catalog.keys import MOVE_TOTALS, get_history_name
-from tenantshift.catalog.records import MoveTotals
+from tenantshift.catalog.records import MoveRecord, MoveTotals
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.operation_records import (
     DELIVERY_CURSOR,
@@ -34,6 +37,7 @@ from tenantshift.orchestrator.workflows.moves import cancel_move
 from tenantshift.protocol.types import Footprint
 
 MAX_FINISHED_OPERATIONS = 10_000
+MAX_CONCURRENT_CANCELLATIONS = 256
 _ARCHIVE_COUNT_PER_TRIM = 1_000
 
 
@@ -58,13 +62,13 @@ async def stop_operation_work(context: OperationContext, record: OperationRecord
         if name in view.servers and view.servers[name].operation_id == record.id:
             await change_server(catalog, name, release_server)
     reason = f"operation {record.id} was cancelled"
-    await asyncio.gather(
-        *(
-            cancel_move(context.core, move, reason)
-            for move in view.open_moves.values()
-            if move.operation_id == record.id and move.is_undecided
-        )
-    )
+    moves = [m for m in view.open_moves.values() if m.operation_id == record.id and m.is_undecided]
+    await cancel_moves(context.core, moves, reason)
+
+
+async def cancel_moves(core: OrchestratorCore, moves: Sequence[MoveRecord], reason: str) -> None:
+    cancel = partial(cancel_move, core, reason=reason)
+    await map_concurrently(cancel, moves, MAX_CONCURRENT_CANCELLATIONS)
 
 
 class ArchiveWorkflow(SchedulingWorkflow[OperationRecord]):

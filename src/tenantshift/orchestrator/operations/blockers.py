@@ -16,6 +16,7 @@ from tenantshift.protocol.errors import TenantshiftError
 class _Blocker(NamedTuple):
     reason: str
     task: asyncio.Task[object] | None  # the workflow that reported it
+    is_lasting: bool
 
 
 class Blockers:
@@ -26,12 +27,17 @@ class Blockers:
         self._blockers: dict[str, dict[str, _Blocker]] = {}
         core.catalog.mirror.subscribe(OPERATIONS, self._observe_operation)
 
-    def set_blocker(self, operation_id: str, subject: str, reason: str | None) -> None:
-        """Record why the part of an operation that concerns `subject` cannot advance."""
+    def set_blocker(
+        self, operation_id: str, subject: str, reason: str | None, *, is_lasting: bool = False
+    ) -> None:
+        """Record why the part of an operation that concerns `subject` cannot advance.
+
+        A blocker that `is_lasting` is not expected to end without an operator.
+        """
         if reason is None:
             self._blockers.get(operation_id, {}).pop(subject, None)
         elif operation_id in self._operations:
-            blocker = _Blocker(reason, asyncio.current_task())
+            blocker = _Blocker(reason, asyncio.current_task(), is_lasting)
             self._blockers.setdefault(operation_id, {})[subject] = blocker
 
     @contextlib.contextmanager
@@ -40,19 +46,25 @@ class Blockers:
         try:
             yield
         except TenantshiftError as error:
-            self.set_blocker(operation_id, subject, str(error))
+            self.set_blocker(operation_id, subject, str(error), is_lasting=not error.retryable)
             raise
         self.set_blocker(operation_id, subject, None)
 
     def has_blocker(self, operation_id: str, subject: str) -> bool:
         return subject in self._get_reasons(operation_id)
 
+    def has_lasting_blocker(self, operation_id: str, subject: str) -> bool:
+        return (
+            self.has_blocker(operation_id, subject)
+            and self._blockers[operation_id][subject].is_lasting
+        )
+
     def get_blocker(self, operation_id: str) -> str | None:
         return next(iter(self._get_reasons(operation_id).values()), None)
 
     def _get_reasons(self, operation_id: str) -> dict[str, str]:
         blockers = self._blockers.get(operation_id, {}).items()
-        return {subject: reason for subject, (reason, task) in blockers if task and not task.done()}
+        return {name: item.reason for name, item in blockers if item.task and not item.task.done()}
 
     def _observe_operation(
         self, operation_id: str, previous: OperationRecord | None, record: OperationRecord | None

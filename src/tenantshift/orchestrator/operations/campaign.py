@@ -208,7 +208,8 @@ class CampaignWorkflow(OperationWorkflow):
         )
         for name in list_servers(record.stages, Stage.DRAINING):
             is_held = 0 < view.get_capacity(name).placement_count <= waiting[name] or any(
-                blockers.has_blocker(record.id, subject) for subject in (name, f"seal/{name}")
+                blockers.has_lasting_blocker(record.id, subject)
+                for subject in (name, f"seal/{name}")
             )
             if is_held and view.is_available(view.servers[name]):
                 held.append(name)
@@ -236,14 +237,22 @@ class CampaignWorkflow(OperationWorkflow):
             await self._mark_spares(record)
         options = MoveOptions(record.id, Priority.DRAIN)
         campaign = describe_campaign(self._context, record)
-        for policy in REFILL_PASS_POLICIES:
+        # Chains keep each server's tenants together, so the policies' margins would add moves.
+        is_finished = (
+            record.spare_count > 0
+            and not self._context.waiter.list_open_move_ids(record.id)
+            and all(self._fleet.is_available(self._fleet.servers[name]) for name in filling)
+            and await self._is_balanced(filling)
+        )
+        for policy in () if is_finished else REFILL_PASS_POLICIES:
             await balance_servers(self._context, options, policy, filling, targets, campaign)
-            snapshot = await self._context.reader.take_snapshot(
-                self._context.list_drivers(filling)[0]
-            )
-            if is_canary or is_balanced(snapshot.fleet):
+            if is_canary or await self._is_balanced(filling):
                 break
         await self._finish_refill(record, filling)
+
+    async def _is_balanced(self, filling: list[str]) -> bool:
+        snapshot = await self._context.reader.take_snapshot(self._context.list_drivers(filling)[0])
+        return is_balanced(snapshot.fleet)
 
     def _has_moved_tenants(self, record: OperationRecord) -> bool:
         return sum_move_totals(self._context.core, record.id).succeeded_count > 0

@@ -17,10 +17,8 @@ from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.scheduler import POLL_INTERVAL_SECONDS
 from tenantshift.orchestrator.operations.staging_records import StagingRecord
 from tenantshift.orchestrator.workflows.moves import resume_move
+from tenantshift.planner.cutover_limit import CutoverLimit
 from tenantshift.protocol.types import MovePhase
-
-LONG_RUN_SECONDS = 10.0
-"""A run that takes longer is paced by its target, and no longer delays the next cutover."""
 
 
 def list_inbound_moves(fleet: FleetView, target: str) -> list[MoveRecord]:
@@ -38,6 +36,8 @@ class CutoverQueue:
         self._staging = staging
         self._queues: dict[str, list[tuple[float, int, str]]] = {}
         """By source, each move's request rate, size and ID. The next move is the last."""
+        self._rates: dict[str, float] = {}  # by tenant
+        self._limit = CutoverLimit(context.core.settings.max_concurrent_cutovers)
 
     async def start_cutovers(self) -> None:
         """Resume the next move if the limits allow it now. Otherwise wait for a short time."""
@@ -60,6 +60,8 @@ class CutoverQueue:
         keys = [OPERATIONS[self._staging.operation_id]]
         with contextlib.suppress(AdmissionError, OperationStoppedError):
             await resume_move(self._context.core, move, keys, check_operation)
+            rate, now = self._rates.get(move.tenant, 0.0), asyncio.get_running_loop().time()
+            self._context.history.loads.renew_rate(move.tenant, rate, now)
             return
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
@@ -70,9 +72,9 @@ class CutoverQueue:
                 moves_by_source[move.source].append(move)
         for source, moves in moves_by_source.items():
             usages = await self._context.reader.read_usage(source) or ()
-            rates = {usage.tenant: usage.request_rate for usage in usages}
+            self._rates |= {usage.tenant: usage.request_rate for usage in usages}
             self._queues[source] = sorted(
-                ((rates.get(m.tenant, 0.0), m.footprint.size_bytes, m.id) for m in moves),
+                ((self._rates.get(m.tenant, 0.0), m.footprint.size_bytes, m.id) for m in moves),
                 reverse=True,
             )
 
@@ -84,7 +86,8 @@ class CutoverQueue:
                 queue.pop()
             if not queue:
                 del self._queues[source]
-        if self._count_cutovers() >= self._context.core.settings.max_concurrent_cutovers:
+        now = asyncio.get_running_loop().time()
+        if not self._limit.allows_start(self._list_running_move_ids(), now):
             return None
         candidates = [
             queue[-1]
@@ -93,14 +96,13 @@ class CutoverQueue:
         ]
         return staged[min(candidates)[-1]] if candidates else None
 
-    def _count_cutovers(self) -> int:
-        start_time = self._context.core.environment.get_wall_time() - LONG_RUN_SECONDS
-        return sum(
-            move.phase is MovePhase.COPYING
-            and move.events[-1].time > start_time
-            and not self._fleet.describe_stall(move)
+    def _list_running_move_ids(self) -> list[str]:
+        """A stalled move does no work, so it does not count."""
+        return [
+            move.id
             for move in list_inbound_moves(self._fleet, self._staging.target)
-        )
+            if move.phase is MovePhase.COPYING and not self._fleet.describe_stall(move)
+        ]
 
 
 def _is_resumable(move: MoveRecord | None) -> bool:

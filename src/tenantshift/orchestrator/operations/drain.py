@@ -110,7 +110,9 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
         result = await context.rounds.run_round(
             server.driver, plan_moves, options, source=source, drained_server=server.name
         )
-        context.blockers.set_blocker(operation.id, server.name, result.blocked_reason)
+        context.blockers.set_blocker(
+            operation.id, server.name, result.blocked_reason, is_lasting=result.is_plan_blocked
+        )
         if result.blocked_reason or not result.planned_count:
             await context.waiter.wait_before_retry(
                 lambda: count_unmoved_tenants(self._fleet, server.name) <= 0

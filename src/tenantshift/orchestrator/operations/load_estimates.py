@@ -4,7 +4,7 @@ import heapq
 import statistics
 from collections import OrderedDict
 from collections.abc import Collection, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from tenantshift.protocol.types import LOAD_WINDOW_SECONDS, TenantUsage
 
@@ -44,6 +44,13 @@ class LoadEstimates:
         )
         self._earlier_rates.move_to_end(tenant)
         self._forget_expired_rates(now)
+
+    def renew_rate(self, tenant: str, measured_rate: float, now: float) -> None:
+        """Keep a rate until after a staged move's cutover. One from before its copy is better."""
+        earlier = self._earlier_rates.get(tenant)
+        self.remember_rate(tenant, measured_rate, now)
+        if earlier is not None:
+            self._earlier_rates[tenant] = replace(earlier, expires_at=now + MAX_RATE_AGE_SECONDS)
 
     def add_sample(
         self, usages: Iterable[TenantUsage], moving_tenants: Collection[str], now: float

@@ -209,10 +209,14 @@ class ProgressPublisher:
         move_count, cost = self._estimate_unplanned_work(record)
         move_count += len(work.open_moves) + max(sum(map(len, work.queues)), undrained_count)
         cost += sum(queue.compute_total_cost() for queue in work.queues)
-        staged = self._core.fleet.staged_moves.get_by_operation(record.id).values()
-        waiting = [move for move in staged if move.is_stage_only]
-        move_count += len(waiting)
-        for move in (*work.open_moves, *waiting):
+        for staging in self._list_stagings(record.id):
+            capacity = self._core.fleet.get_capacity(staging.target)
+            count, staged = capacity.staged_import_count, capacity.staged
+            move_count += count - sum(
+                m.is_idle and m.target == staging.target for m in work.open_moves
+            )
+            cost += compute_cost(count, staged.file_count, staged.size_bytes) / 2
+        for move in work.open_moves:
             cost += compute_cost(1, move.footprint.file_count, move.footprint.size_bytes) / 2
         return move_count, cost
 

@@ -50,6 +50,7 @@ class RoundResult:
     admitted_tenants: list[str]
     blocked_reason: str | None
     is_delayed: bool
+    is_plan_blocked: bool  # by the tenants or the capacity, unlike a refusal or an outage
 
 
 class RoundRunner:
@@ -106,7 +107,14 @@ class RoundRunner:
             await self._wait_for_queue(queue, plan, targets)
         refusal = str(queue.last_refusal) if queue.last_refusal else None
         blocked_reason = None if queue.admitted_tenants else plan.blocked_reason or refusal
-        return RoundResult(len(plan.moves), queue.admitted_tenants, blocked_reason, plan.is_delayed)
+        is_plan_blocked = bool(plan.blocked_reason) and not plan.is_delayed
+        return RoundResult(
+            len(plan.moves),
+            queue.admitted_tenants,
+            blocked_reason,
+            plan.is_delayed,
+            is_plan_blocked,
+        )
 
     async def _open_staging(self, target: str, operation_id: str) -> None:
         def open_record(transaction: RecordTransaction) -> None:

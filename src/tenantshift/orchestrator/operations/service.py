@@ -141,6 +141,10 @@ class OperationService(OperationReader):
         await self._core.wait_for_first_heartbeats()
         return await submission.preview_operation(self._context, spec)
 
+    async def select_servers(self, spec: admin.OperationSpec) -> list[str]:
+        await self._core.wait_for_first_heartbeats()
+        return await submission.select_servers(self._context, spec)
+
     async def control_operation(
         self, operation_id: str, action: admin.ControlAction
     ) -> admin.OperationView:

@@ -201,7 +201,7 @@ class SnapshotReader:
     def _project_open_moves(self, fleet: FleetArrays) -> None:
         view, known = self._core.fleet, fleet.indexes
         sources, demands, inbound_costs = [], [], defaultdict[int, float](float)
-        for move in view.open_moves.values():
+        for move in view.running_moves.values():
             sizes = move.footprint.file_count, move.footprint.size_bytes
             outbound_ids = view.get_capacity(move.source).outbound_move_ids
             is_counted = move.is_source_staged or move.id in outbound_ids
@@ -210,6 +210,12 @@ class SnapshotReader:
                 demands.append((0, *sizes, 1))
             if move.target in known and move.phase in UNPUBLISHED_PHASES:
                 inbound_costs[known[move.target]] += compute_cost(1, *sizes)
+        for name, index in known.items():  # A region can have 100,000 staged moves.
+            if staged := [m.footprint for m in view.staged_moves.get_by_source(name).values()]:
+                file_count = sum([footprint.file_count for footprint in staged])
+                size_bytes = sum([footprint.size_bytes for footprint in staged])
+                sources.append(index)
+                demands.append((0, file_count, size_bytes, len(staged)))
         if sources:
             np.subtract.at(fleet.usage, sources, demands)
             fleet.usage[sources] = np.maximum(fleet.usage[sources], 0)

@@ -17,9 +17,8 @@ from tenantshift.catalog.records import MoveRecord, ServerRecord
 from tenantshift.catalog.servers import set_server_state
 from tenantshift.catalog.sync_states import request_durable
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.concurrency.batching import split_batches
-from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.core.operation_records import OPERATIONS, set_stages
+from tenantshift.orchestrator.operations.archive import cancel_moves
 from tenantshift.orchestrator.operations.context import SchedulingWorkflow
 from tenantshift.orchestrator.operations.cutovers import CutoverQueue, list_inbound_moves
 from tenantshift.orchestrator.operations.drain import count_unmoved_tenants
@@ -32,7 +31,6 @@ from tenantshift.orchestrator.operations.staging_records import (
     get_staging_keys,
     open_staging,
 )
-from tenantshift.orchestrator.workflows.moves import cancel_move
 from tenantshift.planner.campaign import Stage, list_servers
 from tenantshift.protocol.admin import RebuildSpec
 from tenantshift.protocol.failpoints import reach_failpoint, reach_task_failpoint
@@ -42,7 +40,6 @@ IDLE_TIMEOUT_SECONDS = 5.0
 """How long the cutovers wait for a tenant that has no move, such as one whose copy has failed."""
 CHAIN_TIMEOUT_FACTOR = 5
 """A chain waits this many times as long as a move for its target, which has no good substitute."""
-_CANCELLATION_BATCH_SIZE = 100
 _CONVERTED_STAGES = (Stage.FILLING, Stage.CHECKING, Stage.DONE)
 
 
@@ -182,8 +179,7 @@ class StagingWorkflow(SchedulingWorkflow[StagingRecord]):
         await self._catalog.synchronize_mirror()
         reason = f"server {record.target} has stopped staging for operation {record.operation_id}"
         moves = [move for move in self._iterate_moves(record) if move.is_stage_only]
-        for batch in split_batches(moves, _CANCELLATION_BATCH_SIZE):
-            await gather_all(cancel_move(self._context.core, move, reason) for move in batch)
+        await cancel_moves(self._context.core, moves, reason)
         if not await self._close_staging(record):
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
