@@ -53,9 +53,8 @@ A comparison of random pipelines with a direct connection found two more differe
 | A Bind behind an unanswered `DEALLOCATE ALL` replayed its statement, and ran. | After such a text, the next replay waits for the earlier replies, with the probe described below. | Waiting before every replay adds a round trip to each. |
 | An unnamed Parse that the server skipped made the registry forget the earlier statement. A failed Parse does destroy it, and has the same replies. | Within a batch, a hidden Parse of an empty query comes first. It cannot fail, so its reply shows that the client's was reached. It counts as unanswered, so that limit was doubled. | Keeping the earlier statement would run it after a failed Parse. |
 
-What remains is W18: the gateway recognizes a deallocation by the start of a query's text, and applies one of a single name when it is
-sent. The command tag does not contain the name, so an exact version must match each tag to its statement, which needs a SQL parser.
-Also, a Parse that reuses a name in an aborted transaction can fail with `25P02`, from the replay, where PostgreSQL reports another error.
+That version recognized a deallocation by the start of a query's text, which was wrong for one that failed or came second.
+[Placeholders](session-transfer.md#prepared-statements) have replaced the text, the wait behind a deallocation and the ended session.
 
 ## Knowing when a backend is idle
 
@@ -124,8 +123,3 @@ An extended query takes 5.2 and 14.9 µs; it took 5.7 and 17.1 before the messag
 
 libuv reads a socket up to 32 times in one iteration, so a connection now yields after any read of 32 KiB. One read can still return 256 KiB.
 A smaller one needs a buffered protocol, which adds a call and a copy to every small query, and was not tried.
-
-## Carrying a session's state
-
-A session already replays its reported settings and its statements onto any backend, in `Session._adopt_backend`. `is_pinned` is the one
-flag that keeps a backend and ends the session at a cutover. A probe that proves the rest of the state absent would clear it.

@@ -54,7 +54,7 @@ class RoleSyncView(View, frozen=True, kw_only=True):
 
 
 class PoolModeSpec(View, frozen=True, kw_only=True):
-    """With `session`, a client keeps its server connection, and a move disconnects it.
+    """With `session`, a client has its own backend, and a move carries its state.
 
     With `end_lock_holders`, a cutover does not wait for the sessions that hold advisory locks.
     """

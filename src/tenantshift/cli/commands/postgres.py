@@ -92,8 +92,8 @@ def set_pool_mode(
 ) -> None:
     """Choose how gateways pool tenants' connections: `session` (default) or `transaction`.
 
-    With `session`, a client keeps its settings, locks and notifications, and a move disconnects
-    it between two transactions. `transaction` declares that clients keep no such state.
+    With `session`, a client keeps its settings, locks and notifications, also through a
+    move. `transaction` declares that clients keep no such state.
     """
     clients = {name: session.fleet.find_tenant(name)[0] for name in names}
     spec = PoolModeSpec(pool_mode=pool_mode, end_lock_holders=end_lock_holders)

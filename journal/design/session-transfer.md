@@ -1,0 +1,85 @@
+# Moving a session to another backend
+
+## The problem
+
+With `session` pooling, the default, every cutover disconnected every client. That crashed graphile-worker and stranded its jobs, and gave
+asyncpg's pool an error after a successful commit. `transaction` pooling avoided the disconnection, but broke migrations and `LISTEN`.
+
+The rule is that a session moves only if each kind of state is carried or shown absent. One mechanism serves both a cutover and the connection budget:
+the gateway probes an idle backend, and returns it to the pool if nothing else is there. The session takes it back for free if it still exists, so a
+cutover that is called off before its fence costs nothing. The probe uses a named statement, because a simple query destroys the client's unnamed one.
+
+## Custom settings
+
+`pg_settings` omits placeholders such as `app.user_id`, and no function, error or `EXPLAIN` option lists them. `current_setting` reads one by
+name. So the question is how to get a superset of the names.
+
+| Option | Result |
+|---|---|
+| Ignore them, or follow only `SET` | A function's `set_config` is lost silently, and row-level security then reads another value. |
+| Keep every session whose database can set one | Sound, but the applications with row-level security are the ones that never move. |
+| Carry the names that are read, and end a moved session when it first reads an unknown one | It covers computed names. But a first `current_setting('app.x', true)` after a move cannot be told from a lost value, so ordinary clients would get errors. Not built. |
+| **Collect the literal names from the client's text and the database's code, and keep the session if any text can compute one** | Built. |
+
+The patterns also match in strings, which covers function bodies and templates. A spurious name costs one lookup.
+
+**Wrong guesses.**
+
+- That any dynamic SQL can count as able to set a name. pg-boss creates its partitions with `EXECUTE format(...)`, so no session of it would move.
+- That accepting `%I` and `%L` is enough. pg-boss names its indexes with `%1$s_i1`. A value that touches a name, or follows `TABLE` or `INTO`, now counts as a name.
+- That the data plane's tests covered a move. All passed, while no session survived a real one: the move's own temporary function has an `EXECUTE`.
+  Other sessions' temporary functions are now skipped, and a client's `CREATE FUNCTION` is scanned when it is sent.
+  A test that expected a disconnection had kept passing for that reason.
+
+**What remains.** The catalogs show only today's code. If another connection drops the only function that names a setting, after a session has called
+it and before any scan, the name is unknown. The names that are read are collected too, so this also needs that no policy, function or earlier statement reads it.
+The counters of deleted `pg_proc` rows would show a doubt, but each move's temporary functions raise them.
+
+The code is scanned before the pause. In the pause, one session for all compares the count and the `xmin` sum of the catalogs' rows.
+
+## Prepared statements
+
+The gateway used to recognize a deallocation by the start of a query's text. That was wrong for one that failed, was only prepared, or came second.
+
+| Option | Result |
+|---|---|
+| Parse the SQL, and match each command tag to its statement | It needs a parser, and still misses a `DO` block. |
+| Prepare everything on the new backend at once | Exact, but Rails keeps 1,000 statements, and a statement whose table is gone cannot be prepared. |
+| **An empty placeholder for each name, replaced at the first use** | Built. The server applies every `DEALLOCATE` and refuses every duplicate. A command tag only says that the list must be read before the backend is released. |
+
+The first use waits for a check: a Describe of the placeholder, which fails with `26000` if it is gone, and a trial Parse under another name.
+Replacing the placeholder directly would save one Parse, but a failure would leave the name undefined for the next pipelined batch. The check's round trip
+also lets a changed result fail with `0A000` before the statement runs; the earlier pipelined comparison could only end the session.
+
+`pg_prepared_statements` has the whole query string of an SQL `PREPARE`, and running it again would repeat an `INSERT` beside it. A small lexer cuts out the one statement.
+
+Seeded random pipelines are compared with a direct connection, with a change of backend after each. They found one fault in the new code: a batch index of the former backend was compared with the new one's.
+
+A reset cannot release temporary buffers, after which `SET temp_buffers` fails. The reset now tries that statement itself, and the backend is closed if it fails.
+Testing for a temporary schema instead would also close backends whose temporary tables were empty.
+
+## Notifications
+
+A listener can miss a notification at both ends. On the source, a direct client or another gateway can commit after the listener's probe, and a terminated backend exits before it delivers.
+On the target, another client can commit before the `LISTEN`.
+
+| Option | Result |
+|---|---|
+| Subscribe before the same gateway resumes | Silent loss with two gateways, or with a direct client. |
+| The agents listen too, and the gateway fetches the gap between two marker notifications | No client would wait or be disconnected. But the activation's rename needs a database without sessions. Not built. |
+| **Fence twice, and prove on the target that nobody came first** | Built. |
+
+The first fence spares the listeners. Each gateway then sends a Sync, before whose reply PostgreSQL delivers everything, and the second fence is the usual one.
+The target delays its location for other clients until the listeners have subscribed. The proof does not depend on that delay: `pg_stat_database.sessions`
+must have grown by exactly the listeners since the database was closed, and nobody else may be connected. The source keeps the same record, so listeners also
+outlast a cutover that is called off after its fence. A tenant without listeners pays one empty request, beside the fence.
+
+## State that goes away by itself
+
+Django's `iterator()` keeps a cursor `WITH HOLD` between transactions. The pause treats such a cursor, or a temporary object, like an open transaction, and lets its session continue.
+The oldest object's identity shows when it has lasted 10 s, after which the cutover ends the session instead.
+
+`currval` cannot be set without `setval`, which changes the sequence. Ending each session that has used it would fail PHP's clients at every move. The pause
+lets such a read pass for 25 ms, and a later one gets PostgreSQL's own error, never a wrong value.
+
+A lock's holder that the operator lets a cutover end may protect work on other connections, so those end with it, as before.
