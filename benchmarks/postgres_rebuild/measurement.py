@@ -142,6 +142,9 @@ class PostgresMeasurement:
         with ThreadPoolExecutor(CHECK_THREADS_PER_SERVER * self._options.server_count) as executor:
             if not self._peer:
                 list(executor.map(adopt_databases, self._options.loaded_servers))
+                for server in self._options.spare_servers:
+                    if "is_spare" in self._cluster.get_servers()[server]:  # Older commits lack it.
+                        self._cluster.run_json("server", "set", server, "--spare")
                 views = self._admin.list_items("/v1/tenants")
                 self._urls = {view["name"]: view["connection_url"] for view in views}
             list(executor.map(wait_for_route, self._tenants.values()))
