@@ -5,6 +5,7 @@ import contextlib
 import os
 import shutil
 import statistics
+import subprocess
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
@@ -27,6 +28,13 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     return parser
 
 
+def build_pooling_settings(executable: Path) -> dict[str, object]:
+    """Selects pooling by transaction. Commits with PgBouncer do that, and refuse `[gateway]`."""
+    program = [executable.with_name("python"), "-c", "import tenantshift.gateway.settings"]
+    has_gateway = subprocess.run(program, capture_output=True).returncode == 0
+    return {"gateway": {"default_pool_mode": "transaction"}} if has_gateway else {}
+
+
 @contextlib.contextmanager
 def start_cluster(
     arguments: argparse.Namespace,
@@ -37,7 +45,7 @@ def start_cluster(
     """Starts servers `db-0`, `db-1`, ... under TMPDIR. The data is kept after a failure."""
     fleet = {
         "rebalancer": {"enabled": False},
-        "gateway": {"default_pool_mode": "transaction"},
+        **build_pooling_settings(arguments.executable),
         "server_defaults": {"replica_count": arguments.replica_count},
         "servers": [{"name": f"db-{index}"} for index in range(server_count)],
         **fleet_keys,

@@ -9,7 +9,6 @@ import contextlib
 import math
 import shutil
 import signal
-import subprocess
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -17,6 +16,7 @@ from typing import Any
 
 import msgspec
 
+from benchmarks.common import build_pooling_settings
 from benchmarks.postgres_rebuild import peer
 from benchmarks.postgres_rebuild.measurement import PostgresMeasurement
 from benchmarks.postgres_rebuild.report import format_report
@@ -91,12 +91,6 @@ def parse_postgres_options() -> argparse.Namespace:
     return options
 
 
-def has_gateway(options: argparse.Namespace) -> bool:
-    """Older commits use PgBouncer, which pools by transaction, and refuse a `[gateway]` table."""
-    program = [options.executable.with_name("python"), "-c", "import tenantshift.gateway.settings"]
-    return subprocess.run(program, capture_output=True).returncode == 0
-
-
 def create_fleet(options: argparse.Namespace) -> dict[str, Any]:
     hook = [
         str(options.executable),
@@ -117,7 +111,7 @@ def create_fleet(options: argparse.Namespace) -> dict[str, Any]:
         "hooks": {"upgrade": hook},
         **({"erasing_hooks": ["upgrade"]} if options.erasing_hook else {}),
         "rebalancer": {"enabled": False},
-        **({"gateway": {"default_pool_mode": "transaction"}} if has_gateway(options) else {}),
+        **build_pooling_settings(options.executable),
         **options.fleet_settings,
         "server_defaults": defaults | options.fleet_settings.get("server_defaults", {}),
     }
