@@ -26,7 +26,7 @@ from benchmarks.postgres.tenants import execute_statements
 from tenantshift.postgres.sql.programs import find_client_program
 from tenantshift.verification.postgres import PostgresServers
 
-ROW_SHARES = (0.5, 0.25, 0.15, 0.1)
+SMALLER_SHARES = (0.5, 0.3, 0.2)  # of the rows outside the largest table
 ROWS_PER_GB = 3_100_000  # with the indexes
 IDLE_SECONDS = 8
 UPDATE_SCRIPT = """\\set id random_zipfian(1, {row_count}, 1.01)
@@ -46,6 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__)
     parser.add_argument("methods", nargs="+", choices=["stream", "dump", *PEER_SCRIPTS])
     parser.add_argument("--size-gb", type=float, default=4.4)
+    parser.add_argument("--largest-share", type=float, default=0.5, help="of the rows")
     parser.add_argument("--write-rate", type=int, default=1000)
     parser.add_argument("--stationary-rate", type=int, default=0, help="transactions per second")
     parser.add_argument("--job-count", type=int, default=8, help="of a peer")
@@ -64,6 +65,7 @@ def create_table(conninfo: str, index: int, row_count: int) -> None:
     name = f"table_{index}"
     execute_statements(
         conninfo,
+        "SET maintenance_work_mem = '512MB'",
         f"CREATE TABLE {name} AS SELECT id::int8, 0 AS revision, "
         "(random() * 1e5)::int AS owner_id, "
         "md5(random()::text) AS name, jsonb_build_object('token', md5(random()::text), "
@@ -82,7 +84,7 @@ def read_contents(conninfo: str) -> tuple[list[object], int]:
     with psycopg.connect(conninfo) as connection:
         checksums = [
             connection.execute(f"SELECT sum(hashtext({row})) FROM table_{index}").fetchall()
-            for index in range(len(ROW_SHARES))
+            for index in range(1 + len(SMALLER_SHARES))
         ]
         ((update_count,),) = connection.execute("SELECT sum(revision) FROM table_0")
     return list(checksums), update_count
@@ -129,7 +131,8 @@ def move_tenant(servers: PostgresServers, strategy: str) -> None:
 
 
 def measure_move(servers: PostgresServers, method: str, arguments: argparse.Namespace) -> dict:
-    cluster, row_counts = servers.cluster, [arguments.size_gb * ROWS_PER_GB * s for s in ROW_SHARES]
+    shares = arguments.largest_share, *((1 - arguments.largest_share) * s for s in SMALLER_SHARES)
+    cluster, row_counts = servers.cluster, [arguments.size_gb * ROWS_PER_GB * s for s in shares]
     set_fsync(servers, False)
     for tenant, server in (("large", "source"), ("stationary", "target")):
         cluster.run_json("tenant", "create", tenant, "--server", server)

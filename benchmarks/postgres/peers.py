@@ -22,6 +22,7 @@ PEER_SCRIPTS = {
         '--table-jobs "$4" --index-jobs "$4" --skip-large-objects'
     ),
 }
+PEER_SCRIPTS["pgcopydb-split"] = PEER_SCRIPTS["pgcopydb"] + " --split-tables-larger-than 256MB"
 
 
 def drain_with_peer(

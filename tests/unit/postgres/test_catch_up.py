@@ -24,10 +24,14 @@ class TenantModel:
         self._gateway_count = gateway_count
         self._slowdown, self._expires_at = 1.0, 0.0
         self.stream = SimpleNamespace(is_started=True, change_count=10 * write_rate)
-        self._copied_count = 0
+        self.copied_row_count = self.round_count = 0
         self.recopied_keyless_tables = []
         self.last_round_seconds = 10.0
+        self.idle_seconds = 0.0
         self.slowdowns = [1.0]
+
+    def get_idle_seconds(self):
+        return self.idle_seconds
 
     def get_slowdown(self):
         return self._slowdown if asyncio.get_running_loop().time() < self._expires_at else 1.0
@@ -39,9 +43,10 @@ class TenantModel:
             self.slowdowns.append(slowdown)
         return self._gateway_count
 
-    async def copy_changes(self, verify_whole_tables):
-        backlog_count = self.stream.change_count - self._copied_count
-        self._copied_count = self.stream.change_count
+    async def copy_changes(self):
+        backlog_count = self.stream.change_count - self.copied_row_count
+        self.copied_row_count = self.stream.change_count
+        self.round_count += 1
         self.last_round_seconds = self._fixed_seconds + backlog_count / COPY_RATE
         for _ in range(round(self.last_round_seconds / TICK_SECONDS)):
             await asyncio.sleep(TICK_SECONDS)
@@ -55,6 +60,7 @@ def catch_up(model, may_cut_over=True, attempt_count=1):
         move = SimpleNamespace(max_write_pause_ms=1000, strategy=Strategy.STREAM)
         throttle, error = TenantThrottle(model, CopyId("acme", 1)), None
         policy = CatchUp(move, model, throttle, None, lambda: may_cut_over)
+        await policy.copy_changes()
         for _ in range(attempt_count):
             model.slowdowns = [1.0]
             try:
@@ -75,12 +81,24 @@ def test_tenant_that_writes_slower_than_the_copy_is_not_throttled(load):
 
 
 @pytest.mark.parametrize("load", [1, 2, 8])
-def test_faster_tenant_keeps_a_quarter_of_the_copys_rate(load):
+def test_faster_tenant_keeps_half_of_the_copys_rate(load):
     model = TenantModel(load * COPY_RATE)
     slowdown, error = catch_up(model)
     assert error is None
     assert model.last_round_seconds < 0.5
-    assert load < slowdown == max(model.slowdowns) <= 4 * load
+    assert load < slowdown <= max(model.slowdowns) <= 2 * load
+
+
+@pytest.mark.parametrize(
+    ("idle_seconds", "attempt_count", "expected_count"), [(0, 1, 1), (5, 1, 2), (0, 2, 2)]
+)
+def test_freeze_directly_follows_a_recent_verifying_round_with_few_rows(
+    idle_seconds, attempt_count, expected_count
+):
+    model = TenantModel(10, fixed_seconds=0.1)
+    model.idle_seconds = idle_seconds
+    assert catch_up(model, attempt_count=attempt_count) == (1, None)
+    assert model.round_count == expected_count
 
 
 def test_move_that_may_not_cut_over_does_not_throttle():

@@ -26,7 +26,7 @@ def test_unmatched_rows_are_the_differences_of_two_multisets(monkeypatch, rows_p
 
 @pytest.mark.parametrize("row_count", [3, row_hashes.MAX_MEMORY_BYTES // 8 + 1])
 def test_hashes_are_returned_from_memory_and_from_a_file(row_count):
-    expected, hashes = np.arange(row_count, dtype="<u8"), row_hashes.RowHashes(seed=0)
+    expected, hashes = np.arange(row_count, dtype=">u8"), row_hashes.RowHashes()
     hashes.add_bytes(expected[:2].tobytes())
     hashes.add_bytes(expected[2:].tobytes())
     assert np.array_equal(hashes.get_array(), expected)

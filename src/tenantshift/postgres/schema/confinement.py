@@ -150,6 +150,7 @@ def build_confined_query(
     query: str,
     column_types: Sequence[str],
     prepared_names: set[str] | None = None,
+    is_parallel: bool = False,
 ) -> str:
     """Return a query for the rows of `query`, which is planned and run as the role.
 
@@ -160,12 +161,15 @@ def build_confined_query(
     With `prepared_names`, the session's set of such statements, a repeated query keeps its plan.
     The session must then read as only one role.
 
-    Planning uses `search_path`, which an inlined function may need. Execution uses the agent's.
+    Planning uses `search_path`, which an inlined function may need. Execution uses the agent's,
+    except with `is_parallel`: changing a setting would exclude parallel workers.
     """
     names = [f"c{index}" for index in range(len(column_types))]
     definitions = ", ".join(map("{} {}".format, names, column_types)) or "unused bool"
     values = "*" if names else "true"
-    body = f"SELECT {values} FROM ({query}) q WHERE ({_RESET_SEARCH_PATH}) IS NOT NULL"
+    body = f"SELECT {values} FROM ({query}) q"
+    if not is_parallel:
+        body += f" WHERE ({_RESET_SEARCH_PATH}) IS NOT NULL"
     preparation = ""
     if prepared_names is not None:
         name = f"query_{role_oid}_{xxh3_128_hexdigest(body.encode(errors='surrogateescape'))}"

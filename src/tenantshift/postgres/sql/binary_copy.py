@@ -2,7 +2,7 @@
 
 import re
 import struct
-from collections.abc import AsyncIterator, Container, Iterator, Sequence
+from collections.abc import AsyncIterator, Container, Iterator
 from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
@@ -34,7 +34,6 @@ class RowDigest(NamedTuple):
 class RowChunk(NamedTuple):
     data: bytes  # whole rows, without the format's header and trailer
     digest: RowDigest
-    rows: Sequence[memoryview] = ()  # the same bytes, if they were read from a server
 
     def parse_rows(self) -> Iterator[list[bytes]]:
         """Yield the fields of each row. NULL is an empty field."""
@@ -66,7 +65,7 @@ def normalize_arrays(chunk: RowChunk, array_indexes: Container[int]) -> RowChunk
             if index in array_indexes and offset > start:
                 _clear_unused_null_flag(data[start:offset])
         rows.append(data[row_start:offset])
-    return RowChunk(bytes(data), _hash_rows(rows), rows)
+    return RowChunk(bytes(data), _hash_rows(rows))
 
 
 def _clear_unused_null_flag(array: memoryview) -> None:
@@ -119,15 +118,14 @@ def _hash_rows(rows: list[memoryview]) -> RowDigest:
 
 async def read_chunks(session: SqlSession, *statements: str) -> AsyncIterator[RowChunk]:
     """Run `statements` in one round trip, and yield the rows of those that are a binary COPY."""
-    data, rows = b"", list[memoryview]()
-    async for new_rows in _read_rows(session, *statements):
-        data = b"".join([data, *new_rows])
-        rows += new_rows
+    data, digest = b"", RowDigest()
+    async for rows in _read_rows(session, *statements):
+        data, digest = b"".join([data, *rows]), digest.combine(_hash_rows(rows))
         if len(data) >= COPY_CHUNK_BYTES:
-            yield RowChunk(data, _hash_rows(rows), rows)
-            data, rows = b"", []
+            yield RowChunk(data, digest)
+            data, digest = b"", RowDigest()
     if data:
-        yield RowChunk(data, _hash_rows(rows), rows)
+        yield RowChunk(data, digest)
 
 
 async def hash_copy(session: SqlSession, statement: str) -> RowDigest:

@@ -1,6 +1,7 @@
 """Repeats rounds until one fits into a write pause. See journal/design/postgres-catch-up.md."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 
 from tenantshift.concurrency.tasks import cancel_tasks
@@ -19,14 +20,18 @@ from tenantshift.protocol.types import MoveParameters, Strategy
 SHORT_ROUND_SECONDS = 0.05
 MIN_ROUND_SPEEDUP = 1.25
 """Catching up ends when a round is short, or is not this much faster than the one before it."""
+MAX_NEGLIGIBLE_ROW_COUNT = 200
+"""It also ends after a round with fewer rows, whose duration is that of its fixed costs."""
+MAX_IDLE_SECONDS = 0.5
+"""If the first round of changes was such a round, and ended this recently, the freeze follows it."""
 MIN_SLOT_WAIT_SECONDS = 1.0
-MAX_SCANNED_ROUND_SECONDS = 0.1
-"""A small tenant whose copy was staged gets a slot only if its rounds take longer."""
 MAX_UNSTREAMED_ROUND_SECONDS = 1.0
 """A `stream` move without a slot cuts over nevertheless if its rounds are this short."""
 UNSTREAMED_RETRY_SECONDS = 30.0
-THROTTLED_PAUSE_FRACTION = 0.5
-"""A tenant is throttled until a round takes this part of `max_write_pause_ms`."""
+ROUND_PAUSE_FRACTION = 0.5
+"""A slot, and then throttling, shorten a round that exceeds this part of `max_write_pause_ms`."""
+THROTTLED_ROUND_SPEEDUP = 1.4
+"""The throttle aims at rounds that are each this much shorter than the one before."""
 MIN_THROTTLED_CHANGE_RATE = 500
 """In rows per second. A round that copies fewer is long for another reason."""
 MIN_DIVERGING_CHANGE_RATE = 5000
@@ -54,39 +59,62 @@ class CatchUp:
         self._start_stream = start_stream
         self._max_seconds = move.max_write_pause_ms / 1000
         self._may_cut_over = may_cut_over
-        self._needs_stream = False
+        self._goal_seconds = self._max_seconds * ROUND_PAUSE_FRACTION
+        self._needs_stream = self._has_few_rows = self._may_skip_rounds = False
         self._change_counts = (0, 0)  # the stream's, at the start of the last two rounds
-        self._growth = 1.0  # the last round's duration, divided by that of the one before it
+        self._is_shrinking = self._is_throttling = False  # as of the last round
+        self._started_at: float | None = None  # of the last round, in the throttle's tenant time
 
     async def copy_changes(self) -> None:
-        """Run one round. If it outlasts the previous one, do not wait for its end to throttle."""
-        previous_seconds, stream = self._rounds.last_round_seconds, self._rounds.stream
-        self._change_counts = self._change_counts[1], stream.change_count if stream else 0
-        monitor = asyncio.create_task(self._monitor_round(max(previous_seconds, self._max_seconds)))
+        """Run one round, and adjust the throttle to its duration."""
+        rounds, throttle = self._rounds, self._throttle
+        previous_seconds, initial_row_count = rounds.last_round_seconds, rounds.copied_row_count
+        change_count = rounds.stream.change_count if rounds.stream else 0
+        self._change_counts = self._change_counts[1], change_count
+        now, is_first = throttle.get_tenant_time(), self._started_at is None
+        written_seconds = previous_seconds if self._started_at is None else now - self._started_at
+        self._started_at = now
+        monitor = asyncio.create_task(self._monitor_round(written_seconds))
         try:
-            await self._rounds.copy_changes()
+            await rounds.copy_changes()
         finally:
             await cancel_tasks(monitor)
-        self._growth = self._rounds.last_round_seconds / previous_seconds
+        seconds = rounds.last_round_seconds
+        self._is_shrinking = seconds * MIN_ROUND_SPEEDUP <= previous_seconds
+        self._has_few_rows = rounds.copied_row_count - initial_row_count <= MAX_NEGLIGIBLE_ROW_COUNT
+        self._may_skip_rounds = is_first
+        self._is_throttling = (
+            self._may_cut_over()
+            and seconds > self._goal_seconds
+            and (throttle.slowdown > 1 or not (self._is_shrinking or is_first))
+            and self._is_limited_by_writes(seconds)
+            and await throttle.request_slowdown(THROTTLED_ROUND_SPEEDUP * seconds / written_seconds)
+        )
 
-    async def _monitor_round(self, expected_seconds: float) -> None:
-        get_time = asyncio.get_running_loop().time
+    async def _monitor_round(self, written_seconds: float) -> None:
+        """Throttle gently if the round takes longer than the tenant took to write its changes."""
+        get_time, throttle = asyncio.get_running_loop().time, self._throttle
         started_at = get_time()
         while True:
-            await self._throttle.renew()
+            await throttle.renew()
             await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
             seconds = get_time() - started_at
+            slowdown = math.sqrt(seconds / written_seconds)
             if not self._may_cut_over():
-                await self._throttle.release(has_failed=False)
-            elif seconds > expected_seconds and self._has_changes(
-                MIN_DIVERGING_CHANGE_RATE * seconds
+                await throttle.release(has_failed=False)
+            elif (
+                seconds > self._max_seconds
+                and slowdown > MIN_ROUND_SPEEDUP * throttle.slowdown
+                and self._has_changes(MIN_DIVERGING_CHANGE_RATE * seconds)
             ):
-                expected_seconds = 2 * seconds
-                await self._throttle.increase_slowdown(growth=1)
+                await throttle.request_slowdown(slowdown)
 
     async def shorten_rounds(self) -> None:
         """Return once a round fits into `max_write_pause_ms`, or raise the reason why none does."""
         rounds, stream = self._rounds, self._rounds.stream
+        may_skip_rounds, self._may_skip_rounds = self._may_skip_rounds, False
+        if may_skip_rounds and self._is_minimal() and rounds.get_idle_seconds() < MAX_IDLE_SECONDS:
+            return
         if stream and self._needs_stream and not stream.is_started:
             await stream.try_start(MIN_SLOT_WAIT_SECONDS)
             if stream.is_started:
@@ -94,8 +122,7 @@ class CatchUp:
             elif rounds.get_idle_seconds() < UNSTREAMED_RETRY_SECONDS:
                 raise MoveWaitingError(stream.obstacle)
         seconds = await self._repeat_rounds()
-        is_slow = seconds > min(MAX_SCANNED_ROUND_SECONDS, self._max_seconds)
-        if is_slow and not stream and self._move.strategy is Strategy.STREAM:
+        if seconds > self._goal_seconds and not stream and self._move.strategy is Strategy.STREAM:
             stream = rounds.stream = await self._start_stream(MIN_SLOT_WAIT_SECONDS)
             await self.copy_changes()
             seconds = await self._repeat_rounds()
@@ -103,8 +130,17 @@ class CatchUp:
             self._needs_stream = seconds > min(MAX_UNSTREAMED_ROUND_SECONDS, self._max_seconds)
             if self._needs_stream:
                 raise MoveWaitingError(stream.obstacle)
-        elif self._may_cut_over() or not self._is_limited_by_writes(seconds):
-            await self._throttle_writes(seconds)
+        elif seconds > self._max_seconds and (
+            self._may_cut_over() or not self._is_limited_by_writes(seconds)
+        ):
+            await self._throttle.release(has_failed=True)
+            raise self._build_pause_error(seconds)
+
+    def _is_minimal(self) -> bool:
+        """Return whether the last round fits into a pause, and no further one would be shorter."""
+        seconds = self._rounds.last_round_seconds
+        is_short = seconds < SHORT_ROUND_SECONDS or self._has_few_rows
+        return is_short and seconds <= self._goal_seconds
 
     def _has_changes(self, min_count: float) -> bool:
         """Return whether the latest round copies that many changes, row by row."""
@@ -116,26 +152,13 @@ class CatchUp:
     def _is_limited_by_writes(self, round_seconds: float) -> bool:
         return self._has_changes(MIN_THROTTLED_CHANGE_RATE * round_seconds)
 
-    async def _throttle_writes(self, seconds: float) -> None:
-        """`seconds` is the duration of a round. The throttle then lasts until the freeze."""
-        while (
-            seconds > self._max_seconds * THROTTLED_PAUSE_FRACTION
-            and self._is_limited_by_writes(seconds)
-            and await self._throttle.increase_slowdown(self._growth)
-        ):
-            await self.copy_changes()  # These were written before the increase.
-            seconds = await self._repeat_rounds()
-        if seconds > self._max_seconds:
-            await self._throttle.release(has_failed=True)
-            raise self._build_pause_error(seconds)
-
     async def _repeat_rounds(self) -> float:
         """Return the duration of a round, once it no longer decreases."""
         while True:
+            previous_seconds = self._rounds.last_round_seconds
             await self.copy_changes()
-            seconds = self._rounds.last_round_seconds
-            if seconds < SHORT_ROUND_SECONDS or self._growth * MIN_ROUND_SPEEDUP > 1:
-                return seconds / max(self._growth, 1)
+            if self._is_minimal() or not (self._is_shrinking or self._is_throttling):
+                return min(self._rounds.last_round_seconds, previous_seconds)
 
     def _build_pause_error(self, seconds: float) -> TenantshiftError:
         template = (

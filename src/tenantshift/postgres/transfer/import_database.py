@@ -62,8 +62,7 @@ _SESSION_SETUP = (
     "SET lock_timeout = 0",  # These sessions wait for each other's loads and index builds.
     "SET session_replication_role = replica",
     "SET constraint_exclusion = off",
-    # Before 15.11, 16.7 and 17.3, a worker cannot join a database that accepts no connections.
-    "SET max_parallel_workers = 0",
+    "SET max_parallel_workers = 0",  # `TargetWriter` knows when a statement can have any.
     "SET deadlock_timeout = '20ms'",  # Then a statement cancels an autovacuum that blocks it.
 )
 _OID_QUERY = "SELECT oid::int8 FROM pg_database WHERE datname = %s"

@@ -189,9 +189,7 @@ class Import:
         loads = [step for step in steps if isinstance(step, messages.LoadRows)]
         await self._parallel.add_loads([functools.partial(self._run_step, step) for step in loads])
         for step in steps:
-            if isinstance(step, messages.ScanRows):
-                with _explain_errors(step.subject):
-                    await writer.prepare_scan(step.table, step.is_reindexed)
+            if isinstance(step, messages.ScanRows | messages.VerifyTable):
                 self._parallel.add_task(functools.partial(self._run_step, step))
             elif isinstance(step, messages.FinishTable):
                 with _explain_errors(step.subject):
@@ -257,15 +255,19 @@ class Import:
         match step:
             case messages.ClearTable():
                 await writer.clear_table(table)
-            case messages.HashRows():
-                return await writer.hash_table(session, table)
+            case messages.HashTable():
+                return await writer.hash_table_on_server(session, table)
+            case messages.VerifyTable():
+                digest = await writer.hash_table_on_server(session, table)
+                check_result(step.subject, digest, step.expected_digest)
+            case messages.RebuildIndexes():
+                await writer.rebuild_indexes([table])
             case messages.ScanRows():
                 await self._comparer.scan_rows(session, step)
             case messages.CompareRows():
                 return await self._comparer.compare_rows(session, step)
-            case messages.FinishTable():
-                digest = await writer.hash_table(session, table)
-                check_result(step.subject, digest, step.expected_digest)
+            case messages.FinishTable(expected_digest=str(expected_digest)):
+                check_result(step.subject, await writer.hash_table(session, table), expected_digest)
             case messages.LoadRows(is_partial=True):
                 self._partial_data += step.data
             case messages.LoadRows():

@@ -17,9 +17,8 @@ from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.types import CopyId, Footprint
 
 BATCH_WAIT_SECONDS = 1.0
-EQUAL_ROWS = "equal rows"
 UNUSABLE_ROWS = "unusable rows"
-"""Results of `CompareRows`. After the second, the table must be replaced."""
+"""A result of `CompareRows`, after which the table must be replaced."""
 
 
 class ImportState(StrEnum):
@@ -107,15 +106,26 @@ class LoadRows(TableStep, frozen=True):
 
 
 class HashRows(TableStep, frozen=True):
-    """Adds the digest of the rows with `keys`, or of all rows, to the reply."""
+    """Adds the digest of the rows with `keys` to the reply."""
 
-    keys: list[bytes] | None = None
+    keys: list[bytes]
+
+
+class HashTable(TableStep, frozen=True):
+    """Adds the server's digest of all rows to the reply."""
+
+
+class VerifyTable(TableStep, frozen=True):
+    """Compares the server's digest of all rows, while the table's indexes are being built."""
+
+    expected_digest: str
+    is_parallel: bool = True
 
 
 class FinishTable(TableStep, frozen=True):
     """Follows the last row of a whole table. Verifies it, and starts to build its indexes."""
 
-    expected_digest: str
+    expected_digest: str | None  # the agent's; None if `VerifyTable` follows
     is_parallel: bool = True
 
 
@@ -125,23 +135,26 @@ class ListFilledTables(BaseStep, frozen=True):
     table_names: list[str]
 
 
+class RebuildIndexes(TableStep, frozen=True):
+    """Has the end of the round compute the entries of the table's expression indexes again."""
+
+
 class ScanRows(TableStep, frozen=True):
     """Hashes each row with `seed`, for `CompareRows`."""
 
     seed: int
-    is_reindexed: bool = False  # whether the round must build the expression indexes again
     is_parallel: bool = True
 
 
 class CompareRows(TableStep, frozen=True):
-    """Has some of the source's `RowHashes`. Only a table's last step has `expected_digest`.
+    """Has some of the source's `RowHashes`.
 
-    That step deletes the rows that the source lacks. It adds `EQUAL_ROWS`, `UNUSABLE_ROWS` or the
+    A table's last step deletes the rows that the source lacks. It adds `UNUSABLE_ROWS` or the
     `encode_mask` of the source's rows that the target lacks to the reply.
     """
 
     hashes: bytes
-    expected_digest: str | None
+    is_last: bool
 
 
 class LoadStatistics(BaseStep, frozen=True):
@@ -219,8 +232,11 @@ Step = (
     | DeleteRows
     | LoadRows
     | HashRows
+    | HashTable
+    | VerifyTable
     | FinishTable
     | ListFilledTables
+    | RebuildIndexes
     | ScanRows
     | CompareRows
     | LoadStatistics

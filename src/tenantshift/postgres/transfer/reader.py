@@ -1,7 +1,15 @@
 """Reads a tenant's relations on the source, without running its code as a superuser."""
 
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Container, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Collection,
+    Container,
+    Mapping,
+    Sequence,
+)
 from typing import Any, NamedTuple
 
 from tenantshift.postgres.schema.confinement import (
@@ -21,7 +29,12 @@ from tenantshift.postgres.schema.substitute_owner import (
     explain_error,
     is_permission_error,
 )
-from tenantshift.postgres.schema.tables import ALL_ROWS, BASE_TYPES, SqlTable
+from tenantshift.postgres.schema.tables import (
+    ALL_ROWS,
+    BASE_TYPES,
+    SqlTable,
+    find_tables_newer_than_snapshot,
+)
 from tenantshift.postgres.schema.unsupported import read_accepted_differences
 from tenantshift.postgres.sql.binary_copy import (
     RowChunk,
@@ -249,12 +262,19 @@ class SourceReader:
             raise failure from None
 
     def read_query(
-        self, name: str, query: str, column_types: Sequence[str], settings: Mapping[str, str] = {}
+        self,
+        name: str,
+        query: str,
+        column_types: Sequence[str],
+        settings: Mapping[str, str] = {},
+        is_parallel: bool = False,
     ) -> AsyncIterator[RowChunk]:
         """Yield the rows of `query`, which runs as the role that reads the relation `name`."""
         role_oid, _, preparation = self._get_access(name)
         if role_oid is not None:
-            query = build_confined_query(role_oid, self._search_path, query, column_types)
+            query = build_confined_query(
+                role_oid, self._search_path, query, column_types, is_parallel=is_parallel
+            )
         # The superuser's own part of the query must not resolve names in the tenant's path.
         settings = {key: value for key, value in settings.items() if key != "search_path"}
         setup = [build_setting_statement(settings, is_local=True)] if settings else []
@@ -318,8 +338,7 @@ class SourceReader:
         self, table: SqlTable, condition: str, uses_indexes: bool = True
     ) -> AsyncIterator[RowChunk]:
         """Yield the rows that satisfy `condition`, in the form in which they travel."""
-        await self._refuse_inexact_values(table, condition)
-        await self._refuse_object_oids(table, condition)
+        await self.refuse_values(table, condition)
         query = row_queries.build_select(table, self.get_source(table.name), condition)
         types = [column.transfer_type for column in table.columns]
         settings = {} if uses_indexes else _WITHOUT_INDEXES
@@ -347,6 +366,16 @@ class SourceReader:
                 yield chunk
         if len(pages) > 1:
             await self._session.execute("ROLLBACK TO parts", "RELEASE parts")
+
+    async def find_outdated_tables(self, tables: Collection[SqlTable]) -> set[str]:
+        """Return those whose reads may not have shown the snapshot. A later round copies them."""
+        names = await find_tables_newer_than_snapshot(self._session, tables)
+        return names | (self.stale_names & {table.name for table in tables})
+
+    async def refuse_values(self, table: SqlTable, condition: str) -> None:
+        """Raise if a row that satisfies `condition` would have another meaning on the target."""
+        await self._refuse_inexact_values(table, condition)
+        await self._refuse_object_oids(table, condition)
 
     async def _refuse_object_oids(self, table: SqlTable, condition: str) -> None:
         """A plain `oid` keeps its number, and the object that it identifies does not."""

@@ -112,6 +112,10 @@ class RoundCopier:
     def close(self) -> None:
         self._scanner.close()
 
+    @property
+    def copied_row_count(self) -> int:
+        return self._rows.row_count
+
     def get_idle_seconds(self) -> float:
         """Return the time since the end of the last round."""
         return asyncio.get_running_loop().time() - self._round_started_at - self.last_round_seconds
@@ -195,7 +199,7 @@ class RoundCopier:
         await self._copy_changed_rows(rewritten_names, self._needs_verification)
         if self._needs_verification:
             names, self._patched_tables = self._add_routed_siblings(self._patched_tables), set()
-            await self._rows.verify_tables(self._session, await self._measure_tables(names))
+            await self._rows.verify_tables(await self._measure_tables(names))
         await self._finish_round()
         self._needs_verification = False
         return True
@@ -317,7 +321,7 @@ class RoundCopier:
             # Only a text form can depend on the OID of a type.
             tables = [t for t in self._tables.values() if names is None or t.name in names]
             names = self._add_routed_siblings([t.name for t in tables if not t.is_binary])
-            await self._rows.verify_tables(self._session, [t for t in tables if t.name in names])
+            await self._rows.verify_tables([t for t in tables if t.name in names])
         await send_statistics(self._session, self._sender, filled)
 
     async def _plan_upgrade(self) -> UpgradePlan | None:

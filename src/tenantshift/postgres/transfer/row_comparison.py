@@ -1,10 +1,11 @@
 """The target's side of `TableReconciler`."""
 
 import asyncio
+from collections.abc import Awaitable
 from contextlib import closing
 
 from tenantshift.postgres.schema.tables import SqlTable, read_table_sizes
-from tenantshift.postgres.sql.binary_copy import fetch_fields, format_copy_out, read_chunks
+from tenantshift.postgres.sql.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer import messages, row_queries
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
@@ -15,9 +16,19 @@ from tenantshift.postgres.transfer.row_hashes import (
     find_unmatched_rows,
     locate_rows,
 )
-from tenantshift.postgres.transfer.writer import build_deletion, build_table_scan
+from tenantshift.postgres.transfer.server_hashes import build_hash_scan
+from tenantshift.postgres.transfer.writer import build_deletion
 
 MAX_RESULT_BYTES = 8 << 20
+
+
+async def _fetch_bytes(session: SqlSession, query: str) -> bytes:
+    ((value,),) = await fetch_fields(session, format_copy_out(query))
+    return value
+
+
+async def _count_pages(session: SqlSession, table: SqlTable) -> int:
+    return (await read_table_sizes(session, [table.name]))[table.name].page_count
 
 
 class RowComparer:
@@ -34,19 +45,21 @@ class RowComparer:
         self._own_hashes, self._source_hashes = {}, None
 
     async def scan_rows(self, session: SqlSession, step: messages.ScanRows) -> None:
-        hashes = self._own_hashes[step.table.name] = RowHashes(step.seed)
-        await hashes.add_chunks(read_chunks(session, build_table_scan(step.table)))
+        def read_hashes(pages: range) -> Awaitable[bytes]:
+            query = build_hash_scan(step.table, f"ONLY {step.table.name}", pages, step.seed)
+            return _fetch_bytes(session, query)
+
+        hashes = self._own_hashes[step.table.name] = RowHashes()
+        await hashes.scan_table(await _count_pages(session, step.table), read_hashes)
 
     async def compare_rows(self, session: SqlSession, step: messages.CompareRows) -> str | None:
         own = self._own_hashes[step.table.name]
-        source = self._source_hashes = self._source_hashes or RowHashes(own.seed)
+        source = self._source_hashes = self._source_hashes or RowHashes()
         source.add_bytes(step.hashes)
-        if step.expected_digest is None:
+        if not step.is_last:
             return None
         self._source_hashes = None
         with closing(source), closing(self._own_hashes.pop(step.table.name)):
-            if str(own.digest) == step.expected_digest:
-                return messages.EQUAL_ROWS
             arrays = source.get_array(), own.get_array()
             missing, surplus = await asyncio.to_thread(find_unmatched_rows, *arrays)
         result = await asyncio.to_thread(encode_mask, missing)
@@ -57,15 +70,12 @@ class RowComparer:
         return result
 
     async def _delete_rows(self, session: SqlSession, table: SqlTable, mask: RowMask) -> None:
-        async def read_positions(pages: range) -> bytes:
+        def read_positions(pages: range) -> Awaitable[bytes]:
             query = row_queries.build_position_scan(f"ONLY {table.name}", pages)
-            ((positions,),) = await fetch_fields(session, format_copy_out(query))
-            return positions
+            return _fetch_bytes(session, query)
 
-        if not mask.any():
-            return
-        size = (await read_table_sizes(session, [table.name]))[table.name]
-        async for positions in locate_rows(mask, size.page_count, read_positions):
+        page_count = await _count_pages(session, table) if mask.any() else 0
+        async for positions in locate_rows(mask, page_count, read_positions):
             deletion = build_deletion(table, row_queries.build_position_condition(positions))
             async with self._pacer.admit_statement():
                 await fetch_fields(session, deletion)

@@ -4,18 +4,15 @@ A row is identified by its index in a sequential scan. The comparison therefore 
 index and no record of earlier changes. See journal/design/postgres-resumable-copies.md.
 """
 
-import array
 import base64
-import itertools
 import tempfile
 import zlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
 
-from tenantshift.postgres.sql.binary_copy import RowChunk, RowDigest
+from tenantshift.postgres.sql.binary_copy import RowDigest
 
 MAX_MEMORY_BYTES = 1 << 20
 """The hashes of a larger table are in a temporary file."""
@@ -24,33 +21,38 @@ ROWS_PER_PASS = 4 << 20
 PAGES_PER_QUERY = 4096
 POSITION_BATCH_SIZE = 5000
 
-_HASH = np.dtype("<u8")
+_HASH = np.dtype(">u8")
 _POSITION = np.dtype([("page", ">u4"), ("item", ">u2")])  # the binary form of `tid`
 
 Hashes = NDArray[np.uint64]
 RowMask = NDArray[np.bool_]
+PageReader = Callable[[range], Awaitable[bytes]]
+
+
+def _divide_pages(page_count: int) -> Iterator[range]:
+    return (range(page, page + PAGES_PER_QUERY) for page in range(0, page_count, PAGES_PER_QUERY))
 
 
 class RowHashes:
     """The hashes of a table's rows, in the order of their scan.
 
-    With its own `seed`, a collision here is independent of one in `digest`, which verifies the
-    result.
+    They have a random seed, so a collision is independent of one in `digest`, which verifies the
+    repair.
     """
 
-    def __init__(self, seed: int) -> None:
-        self.seed = seed
+    def __init__(self) -> None:
         self.digest = RowDigest()
         self._file = tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES)  # noqa: SIM115
 
     def close(self) -> None:
         self._file.close()
 
-    async def add_chunks(self, chunks: AsyncIterator[RowChunk]) -> None:
-        async for chunk in chunks:
-            self.digest = self.digest.combine(chunk.digest)
-            hashes = map(xxh3_64_intdigest, chunk.rows, itertools.repeat(self.seed))
-            self.add_bytes(np.asarray(array.array("Q", hashes), _HASH).tobytes())
+    async def scan_table(self, page_count: int, read_hashes: PageReader) -> None:
+        """`read_hashes` returns the result of `build_hash_scan` for some pages."""
+        for pages in _divide_pages(page_count):
+            pairs = np.frombuffer(await read_hashes(pages), _HASH).reshape(-1, 2)
+            self.digest = self.digest.combine(RowDigest(len(pairs), int(pairs[:, 1].sum())))
+            self.add_bytes(pairs[:, 0].tobytes())
 
     def add_bytes(self, data: bytes) -> None:
         """`data` is a part of another instance's `get_array`."""
@@ -85,13 +87,12 @@ def _find_surplus(own: Hashes, other: Hashes) -> RowMask:
 def find_unmatched_rows(first: Hashes, second: Hashes) -> tuple[RowMask, RowMask]:
     """Return the rows of each table that the other lacks. Equal rows count separately."""
     first_mask, second_mask = np.zeros(len(first), bool), np.zeros(len(second), bool)
-    if len(first) == len(second) <= ROWS_PER_PASS and np.array_equal(first, second):
-        return first_mask, second_mask
     count = 1 + max(len(first), len(second)) // ROWS_PER_PASS
     for partition in range(count):
         first_indexes = _select_partition(first, partition, count)
         second_indexes = _select_partition(second, partition, count)
-        first_sorted, second_sorted = first[first_indexes], second[second_indexes]
+        first_sorted = first[first_indexes].astype(np.uint64)
+        second_sorted = second[second_indexes].astype(np.uint64)
         first_mask[first_indexes] = _find_surplus(first_sorted, second_sorted)
         second_mask[second_indexes] = _find_surplus(second_sorted, first_sorted)
     return first_mask, second_mask
@@ -113,14 +114,14 @@ def _format_positions(data: bytes, mask: RowMask) -> Iterator[list[bytes]]:
 
 
 async def locate_rows(
-    mask: RowMask, page_count: int, read_positions: Callable[[range], Awaitable[bytes]]
+    mask: RowMask, page_count: int, read_positions: PageReader
 ) -> AsyncIterator[list[bytes]]:
     """Yield the text of the `ctid` of each selected row, in batches.
 
     `read_positions` returns the result of `build_position_scan` for some pages.
     """
-    for page in range(0, page_count if mask.any() else 0, PAGES_PER_QUERY):
-        data = await read_positions(range(page, page + PAGES_PER_QUERY))
+    for pages in _divide_pages(page_count if mask.any() else 0):
+        data = await read_positions(pages)
         row_count = len(data) // _POSITION.itemsize
         for positions in _format_positions(data, mask[:row_count]):
             yield positions

@@ -130,11 +130,15 @@ def build_file_condition(table: SqlTable) -> str:
     return f"pg_catalog.pg_relation_filenode({table.oid}::regclass) = {table.size.file_node}::oid"
 
 
+def build_page_condition(pages: range) -> str:
+    return f"t.ctid >= '({pages.start},0)'::tid AND t.ctid < '({pages.stop},0)'::tid"
+
+
 def build_position_scan(source: str, pages: range) -> str:
     """Return a query for the binary `ctid` of every row in `pages`, concatenated in scan order."""
     return (
         f"SELECT pg_catalog.string_agg(pg_catalog.tidsend(t.ctid), ''::bytea) FROM {source} t "
-        f"WHERE t.ctid >= '({pages.start},0)'::tid AND t.ctid < '({pages.stop},0)'::tid"
+        f"WHERE {build_page_condition(pages)}"
     )
 
 

@@ -8,9 +8,8 @@ import re
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 
-from tenantshift.postgres.schema.tables import SqlTable, find_tables_newer_than_snapshot
-from tenantshift.postgres.sql.binary_copy import RowChunk, RowDigest, hash_chunks
-from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.postgres.schema.tables import SqlTable
+from tenantshift.postgres.sql.binary_copy import RowChunk, RowDigest
 from tenantshift.postgres.transfer import row_queries
 from tenantshift.postgres.transfer.changes import ChangeSet, LocatorKind, NewRows
 from tenantshift.postgres.transfer.messages import (
@@ -18,10 +17,13 @@ from tenantshift.postgres.transfer.messages import (
     DeleteRows,
     FinishTable,
     HashRows,
+    HashTable,
     LoadRows,
+    VerifyTable,
 )
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.sender import BATCH_BYTES, MAX_EARLY_BYTES, StepSender
+from tenantshift.postgres.transfer.server_hashes import hash_source_tables, is_large_table
 
 _OID_TYPE = re.compile(r"reg[a-z]+(\[\])?")
 
@@ -61,6 +63,8 @@ class RowCopier:
         self._reader = reader
         self._sender = sender
         self._tables_with_unreliable_index: set[str] = set()
+        self.row_count = 0
+        """The number of rows that have been sent or deleted."""
 
     async def fill_tables(self, tables: Sequence[SqlTable]) -> None:
         """Copy tables for the first time."""
@@ -81,35 +85,47 @@ class RowCopier:
 
     async def _copy_tables(self, tables: Sequence[SqlTable]) -> None:
         """The largest table comes first, so that its indexes are built while the others load."""
-        steps = []
+        steps, large_tables = [], []
         for group in sorted(_group_by_target(tables), key=lambda group: -group[0].size.size_bytes):
             digest = RowDigest()
             for table in group:
                 chunks = self._reader.read_table(table)
                 digest = digest.combine(await self.send_rows(table, chunks, is_parallel=True))
             step = FinishTable(describe_table(table), table, str(digest))
-            if table.size.size_bytes > MAX_EARLY_BYTES:
+            if is_large_table(table) and len(group) == 1:
+                large_tables.append(table)
+                await self._sender.add_step(FinishTable(step.subject, table, None))
+            elif table.size.size_bytes > MAX_EARLY_BYTES:
                 await self._sender.add_step(step)
             else:  # It would have to wait until the schema is confirmed.
                 steps.append(step)
         for step in steps:
             await self._sender.add_step(step)
+        for table in large_tables:
+            await self._sender.flush()
+            (digest,) = (await hash_source_tables(self._reader, [table])).values()
+            if not await self._reader.find_outdated_tables([table]):
+                await self._sender.add_step(VerifyTable(describe_table(table), table, str(digest)))
 
-    async def verify_tables(self, session: SqlSession, tables: Sequence[SqlTable]) -> None:
-        """Compare all rows, which also detects a change that was never found.
-
-        `session` has the snapshot. The next round replaces a table that no longer shows it.
-        """
+    async def verify_tables(self, tables: Sequence[SqlTable]) -> None:
+        """Compare all rows, which also detects a change that was never found."""
+        digests = await self.hash_on_both_servers(tables)
+        outdated_names = await self._reader.find_outdated_tables(tables)
         for group in _group_by_target(tables):
-            name, digest = group[0].target_name, RowDigest()
-            await self._sender.add_step(HashRows(name, group[0]))
-            if group[0].size.size_bytes >= BATCH_BYTES:
-                await self._sender.flush()  # Both servers then scan at the same time.
-            for table in group:
-                digest = digest.combine(await hash_chunks(self._reader.read_table(table)))
-            is_outdated = await find_tables_newer_than_snapshot(session, group)
-            is_outdated |= {table.name for table in group} & self._reader.stale_names
-            self._sender.expect_result(name, None if is_outdated else str(digest))
+            name, is_outdated = group[0].target_name, any(t.name in outdated_names for t in group)
+            self._sender.expect_result(name, None if is_outdated else str(digests[name]))
+
+    async def hash_on_both_servers(self, tables: Sequence[SqlTable]) -> dict[str, RowDigest]:
+        """Return the source's digests by `target_name`, in the order of the target's results."""
+        digests = dict.fromkeys((table.target_name for table in tables), RowDigest())
+        for table, *_ in _group_by_target(tables):
+            await self._sender.add_step(HashTable(table.target_name, table))
+        if tables:
+            await self._sender.flush()
+        own_digests = await hash_source_tables(self._reader, tables)
+        for table in tables:
+            digests[table.target_name] = digests[table.target_name].combine(own_digests[table.name])
+        return digests
 
     async def apply_changes(self, changes: ChangeSet, tables: Sequence[SqlTable]) -> list[SqlTable]:
         """Return those of `tables` in which a lookup missed a row. They must be replaced.
@@ -122,6 +138,7 @@ class RowCopier:
                 step = DeleteRows(table.name, table, keys)
                 await self._sender.add_step(step, sum(map(len, keys)))
                 self._sender.expect_result(table.name, f"{len(keys)} deleted rows")
+                self.row_count += len(keys)
         failed_tables = []
         for table in sorted(tables, key=lambda t: not t.is_extension_member):  # as in a replacement
             for rows in changes.iterate_new_rows(table.name):
@@ -176,8 +193,9 @@ class RowCopier:
 
         async for chunk in chunks:
             digest = digest.combine(chunk.digest)
-            buffered.append(RowChunk(chunk.data, chunk.digest))
+            buffered.append(chunk)
             if sum(len(chunk.data) for chunk in buffered) > BATCH_BYTES:
                 await send_buffered()
         await send_buffered()
+        self.row_count += digest.row_count
         return digest

@@ -8,7 +8,13 @@ from tenantshift.postgres.sql.binary_copy import RowChunk, format_copy_out, run_
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer import messages
 from tenantshift.postgres.transfer.row_queries import build_key_condition
-from tenantshift.postgres.transfer.writer import TargetWriter, build_deletion, build_row_copy
+from tenantshift.postgres.transfer.server_hashes import build_digest_query, is_large_table
+from tenantshift.postgres.transfer.writer import (
+    TargetWriter,
+    build_deletion,
+    build_row_copy,
+    format_source,
+)
 
 MAX_STEP_COUNT = 32
 """They share a transaction, which keeps the locks of their tables and indexes."""
@@ -48,8 +54,11 @@ class StepPipeline:
                 entry = _Entry(step, format_copy_out(step.query))
             case messages.DeleteRows(table=table, keys=keys):
                 entry = _Entry(step, build_deletion(table, build_key_condition(table, keys)))
-            case messages.HashRows(table=table, keys=list(keys)):
+            case messages.HashRows(table=table, keys=keys):
                 entry = _Entry(step, build_row_copy(table, build_key_condition(table, keys)))
+            case messages.HashTable(table=table) if not is_large_table(table):
+                query = build_digest_query(table, format_source(table))
+                entry = _Entry(step, format_copy_out(query))
             case messages.LoadRows(is_hashed=False, is_partial=False) if (
                 statement := self._writer.build_direct_load(step.table)
             ):

@@ -8,8 +8,8 @@ import structlog
 from tenantshift.postgres.state.gateway_client import GatewayClient
 from tenantshift.protocol.types import CopyId
 
-MIN_STEP = 1.4
 MAX_STEP = 4.0
+"""A round can also be long because its target has stalled."""
 MAX_SLOWDOWN = 64.0
 MIN_READ_SLOWDOWN = 16.0
 """If that has not helped, the tenant may write through functions, which look like reads."""
@@ -29,33 +29,39 @@ class TenantThrottle:
         self._copy = copy
         self._get_time = asyncio.get_running_loop().time
         self._failed_at = self._sent_at = -math.inf
-        self._slowdown = 1.0
+        self.slowdown = 1.0
+        self._changed_at = self._clock_offset = self._get_time()
+
+    def get_tenant_time(self) -> float:
+        """Return a time in seconds that advances as fast as the tenant may write."""
+        return self._clock_offset + (self._get_time() - self._changed_at) / self.slowdown
 
     async def renew(self) -> None:
         """Call more often than `RENEWAL_INTERVAL_SECONDS` for as long as it is needed."""
-        if self._slowdown > 1 and self._get_time() > self._sent_at + RENEWAL_INTERVAL_SECONDS:
+        if self.slowdown > 1 and self._get_time() > self._sent_at + RENEWAL_INTERVAL_SECONDS:
             await self._send_slowdown()
 
     async def release(self, has_failed: bool) -> None:
-        if self._slowdown > 1:
-            self._slowdown = 1.0
+        if self.slowdown > 1:
             self._failed_at = self._get_time() if has_failed else self._failed_at
-            await self._send_slowdown()
+            await self._change_slowdown(1.0)
 
-    async def increase_slowdown(self, growth: float) -> bool:
-        """`growth` is the ratio of two consecutive rounds' durations.
-
-        Return False if no further throttling is possible.
-        """
-        if self._slowdown >= MAX_SLOWDOWN or self._get_time() < self._failed_at + RETRY_SECONDS:
+    async def request_slowdown(self, slowdown: float) -> bool:
+        """Move toward `slowdown`. Return False if the tenant cannot be throttled any further."""
+        is_exhausted = slowdown >= self.slowdown >= MAX_SLOWDOWN
+        if is_exhausted or self._get_time() < self._failed_at + RETRY_SECONDS:
             return False
-        step = min(MIN_STEP * max(growth, 1), MAX_STEP)
-        self._slowdown = min(round(self._slowdown * step, 1), MAX_SLOWDOWN)
-        logger.info("writes_throttled", copy=str(self._copy), slowdown=self._slowdown)
-        return await self._send_slowdown() > 0
+        slowdown = min(max(slowdown, 1), MAX_STEP * self.slowdown, MAX_SLOWDOWN)
+        return await self._change_slowdown(round(slowdown, 1)) > 0
+
+    async def _change_slowdown(self, slowdown: float) -> int:
+        self._clock_offset, self._changed_at = self.get_tenant_time(), self._get_time()
+        self.slowdown = slowdown
+        logger.info("writes_throttled", copy=str(self._copy), slowdown=slowdown)
+        return await self._send_slowdown()
 
     async def _send_slowdown(self) -> int:
         self._sent_at = self._get_time()
         return await self._gateways.throttle_writes(
-            self._copy, self._slowdown, DURATION_SECONDS, self._slowdown >= MIN_READ_SLOWDOWN
+            self._copy, self.slowdown, DURATION_SECONDS, self.slowdown >= MIN_READ_SLOWDOWN
         )

@@ -12,7 +12,7 @@ from collections.abc import Collection, Iterable, Sequence
 
 from tenantshift.postgres.schema.confinement import PARTITION_CHECK, ConfinedWriter, lend_tables
 from tenantshift.postgres.schema.index_builds import IndexBuilder
-from tenantshift.postgres.schema.settings import read_owner_settings
+from tenantshift.postgres.schema.settings import build_setting_statement, read_owner_settings
 from tenantshift.postgres.schema.tables import ALL_ROWS, SqlTable, build_truncation
 from tenantshift.postgres.sql import binary_copy
 from tenantshift.postgres.sql.quoting import quote_literal
@@ -28,6 +28,12 @@ from tenantshift.postgres.transfer.adjustments import (
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.large_objects import LARGE_OBJECT_TABLES
 from tenantshift.postgres.transfer.messages import ImportState, LoadStatistics
+from tenantshift.postgres.transfer.server_hashes import (
+    WORKER_COUNT,
+    WORKER_SETTINGS,
+    hash_target_table,
+    is_large_table,
+)
 from tenantshift.postgres.transfer.statistics import load_statistics
 
 MIN_REINDEXED_BYTES = 16 << 20
@@ -39,10 +45,17 @@ MIN_REPLICATED_REINDEXED_BYTES = 128 << 10
 MIN_TRUNCATED_BYTES = 1 << 20
 MAX_REINSERTED_ROWS = 50_000  # in one statement
 
+# In an earlier release, a worker cannot join a database that accepts no connections.
+_FIRST_MINOR_VERSIONS_WITH_WORKERS = {15: 11, 16: 7, 17: 3}
+# Each process of a build needs 32 MB.
+_PARALLEL_BUILD_SETTINGS = f"""{build_setting_statement(WORKER_SETTINGS, is_local=True)},
+    set_config('max_parallel_maintenance_workers', '{WORKER_COUNT}', true),
+    set_config(name, greatest(setting::int, {64 * 1024 * (WORKER_COUNT + 1)})::text, true)
+FROM pg_settings WHERE name = 'maintenance_work_mem'"""
 _IDENTIFIER = re.compile(r'((?:"[^"]*")+)|[^".]+')
 
 
-def _format_source(table: SqlTable) -> str:
+def format_source(table: SqlTable) -> str:
     return table.routing_parent or f"ONLY {table.name}"
 
 
@@ -62,19 +75,14 @@ def _build_modification(statement: str, follow_up: str, query: str) -> str:
 
 def build_deletion(table: SqlTable, condition: str) -> str:
     """Return a COPY that deletes the rows that satisfy `condition`, and reports their number."""
-    deletion = f"DELETE FROM {_format_source(table)} t WHERE {table.row_filter} AND {condition}"
+    deletion = f"DELETE FROM {format_source(table)} t WHERE {table.row_filter} AND {condition}"
     query = "SELECT concat(count(*), ' deleted rows') FROM changed"
     return _build_modification(deletion, table.after_delete, query)
 
 
 def build_row_copy(table: SqlTable, condition: str) -> str:
-    query = row_queries.build_select(table, _format_source(table), condition)
+    query = row_queries.build_select(table, format_source(table), condition)
     return binary_copy.format_copy_out(query)
-
-
-def build_table_scan(table: SqlTable) -> str:
-    statement = None if table.routing_parent else row_queries.build_table_copy(table)
-    return statement or build_row_copy(table, ALL_ROWS)
 
 
 def _build_view_statement(view: SqlTable) -> str:
@@ -164,15 +172,16 @@ class TargetWriter:
         await self._execute(adjustment.statement for adjustment in adjustments)
         if self.is_first_round:
             await self._suspend_indexes(new_tables.values())
+        elif self._follows_interruption:  # Rows may lack their computed index entries.
+            computed = [t for t in new_tables.values() if self._list_computed_relations(t)]
+            await self.rebuild_indexes(computed)
 
     async def _execute(self, statements: Iterable[str]) -> None:
         if texts := list(statements):
             await self._admin.execute(*texts)
 
-    async def prepare_scan(self, table: SqlTable, is_reindexed: bool) -> None:
-        """An interrupted round may have stored rows without their computed index entries."""
-        if is_reindexed or (self._follows_interruption and self._list_computed_relations(table)):
-            await self._suspend_indexes([table], keeps_rows=True)
+    async def rebuild_indexes(self, tables: Collection[SqlTable]) -> None:
+        await self._suspend_indexes(tables, keeps_rows=True)
 
     async def _suspend_indexes(
         self, tables: Collection[SqlTable], keeps_rows: bool = False
@@ -265,7 +274,18 @@ class TargetWriter:
         return positions
 
     async def hash_table(self, session: SqlSession, table: SqlTable) -> str:
-        return str(await binary_copy.hash_copy(session, build_table_scan(table)))
+        statement = None if table.routing_parent else row_queries.build_table_copy(table)
+        statement = statement or build_row_copy(table, ALL_ROWS)
+        return str(await binary_copy.hash_copy(session, statement))
+
+    async def hash_table_on_server(self, session: SqlSession, table: SqlTable) -> str:
+        return await hash_target_table(session, table, format_source(table), self._has_workers())
+
+    def _has_workers(self) -> bool:
+        """Parallel workers cannot be paced."""
+        major_version, minor_version = divmod(self._admin.info.server_version, 10_000)
+        can_join = minor_version >= _FIRST_MINOR_VERSIONS_WITH_WORKERS.get(major_version, 0)
+        return can_join and not self._pacer.has_traffic()
 
     async def list_index_builds(self, table: SqlTable) -> list[str]:
         """Return the statements that can run as soon as all of `table` is loaded."""
@@ -274,6 +294,8 @@ class TargetWriter:
         builds = await self._builder.list_independent_builds(self._admin, table.name)
         if builds and table.size.size_bytes < MIN_REINDEXED_BYTES:
             return [";".join(builds)]  # Each transaction that replaces files scans all buffers.
+        if is_large_table(table) and self._has_workers():
+            return [f"{_PARALLEL_BUILD_SETTINGS}; {build}" for build in builds]
         return builds
 
     async def load_statistics(self, step: LoadStatistics) -> None:

@@ -1,0 +1,108 @@
+"""Queries with which the source and the target hash their own rows.
+
+An agent hashes fewer than a million rows a second, on its event loop. The servers hash the same
+form of each value, and can use parallel workers. See journal/design/postgres-copy-speed.md.
+"""
+
+from collections.abc import Sequence
+
+from tenantshift.postgres.schema.settings import build_setting_statement
+from tenantshift.postgres.schema.tables import ALL_ROWS, Column, SqlTable
+from tenantshift.postgres.sql.binary_copy import RowDigest, fetch_fields, format_copy_out
+from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.postgres.transfer.reader import QueryGroup, SourceReader
+from tenantshift.postgres.transfer.row_queries import build_output_expression, build_page_condition
+
+WORKER_COUNT = 4
+WORKER_SETTINGS = {"max_parallel_workers": "1024"}
+"""An import's sessions have no workers by default. `max_worker_processes` still limits them."""
+MIN_LARGE_BYTES = 32 << 20
+"""Starting the workers costs more than hashing a smaller table."""
+
+_MODULUS = f"{2**64}::numeric"
+
+
+def _build_hashed_value(column: Column) -> str:
+    """Omit what can differ between equal values: a type's OID, and an array's NULL flag."""
+    value = build_output_expression(column)
+    if column.transfer_type.endswith("[]"):
+        return f"pg_catalog.overlay(pg_catalog.array_send({value}), ''::bytea, 8, 1)"
+    if "." in column.transfer_type:
+        return f"pg_catalog.substr(pg_catalog.record_send(ROW({value})), 9)"
+    return value
+
+
+def _build_hashed_row(table: SqlTable) -> str:
+    values = ", ".join(map(_build_hashed_value, table.columns))
+    return f"ROW(pg_catalog.record_send(ROW({values})))"
+
+
+def build_hash_scan(table: SqlTable, source: str, pages: range, seed: int) -> str:
+    """Return a query for two hashes of every row in `pages`, concatenated in scan order.
+
+    The first has `seed`. The second is the row's part of the table's digest.
+    """
+    first, second = (
+        f"pg_catalog.int8send(pg_catalog.hash_record_extended(r, {n}::int8))" for n in (seed, 0)
+    )
+    return (
+        f"SELECT pg_catalog.string_agg(pg_catalog.byteacat({first}, {second}), ''::bytea) "
+        f"FROM (SELECT {_build_hashed_row(table)} FROM {source} t "
+        f"WHERE {build_page_condition(pages)} OFFSET 0) hashed(r)"
+    )
+
+
+def build_digest_query(table: SqlTable, source: str) -> str:
+    """Return a query for the text of the `RowDigest` of `table`, with the servers' hash."""
+    row_hash = f"pg_catalog.hash_record_extended({_build_hashed_row(table)}, 0::int8)"
+    hash_sum = (
+        f"mod(mod(coalesce(pg_catalog.sum({row_hash}), 0), {_MODULUS}) + {_MODULUS}, {_MODULUS})"
+    )
+    return (
+        f"SELECT pg_catalog.concat(pg_catalog.count(*), ' rows, hash ', {hash_sum}) "
+        f"FROM {source} t WHERE {table.row_filter}"
+    )
+
+
+def is_large_table(table: SqlTable) -> bool:
+    return table.size.size_bytes >= MIN_LARGE_BYTES
+
+
+def _build_settings(table: SqlTable) -> dict[str, str]:
+    """A text form can depend on the search path, which a parallel query cannot reset."""
+    if not table.is_binary:
+        return {}
+    return {"max_parallel_workers_per_gather": str(WORKER_COUNT), "parallel_setup_cost": "0"}
+
+
+async def hash_source_tables(
+    reader: SourceReader, tables: Sequence[SqlTable]
+) -> dict[str, RowDigest]:
+    """Return the digests by name. The small tables share their round trips. A stale one is empty."""
+    values, batch, batch_bytes = dict[str, bytes](), dict[str, str](), 0
+    for table in tables:
+        await reader.refuse_values(table, ALL_ROWS)
+        query = build_digest_query(table, reader.get_source(table.name))
+        if is_large_table(table):
+            settings = _build_settings(table)
+            chunks = reader.read_query(table.name, query, ["text"], settings, bool(settings))
+            values[table.name] = b"".join([v async for c in chunks for (v,) in c.parse_rows()])
+        elif table.size.page_count:
+            batch[table.name], batch_bytes = query, batch_bytes + table.size.size_bytes
+        if batch_bytes >= MIN_LARGE_BYTES or table is tables[-1]:  # A batch keeps its locks.
+            values |= await reader.evaluate_queries(QueryGroup(batch, "text"))
+            batch, batch_bytes = {}, 0
+    numbers = {name: value.split(b" rows, hash ") for name, value in values.items() if value}
+    return {table.name: RowDigest(*map(int, numbers.get(table.name, ()))) for table in tables}
+
+
+async def hash_target_table(
+    session: SqlSession, table: SqlTable, source: str, has_workers: bool
+) -> str:
+    """`TargetWriter.prepare_tables` has removed the expressions that planning would evaluate."""
+    setup = []
+    if has_workers and is_large_table(table) and (settings := _build_settings(table)):
+        setup.append(build_setting_statement(settings | WORKER_SETTINGS, is_local=True))
+    query = format_copy_out(build_digest_query(table, source))
+    ((digest,),) = await fetch_fields(session, *setup, query)
+    return digest.decode()
