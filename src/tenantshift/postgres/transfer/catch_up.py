@@ -23,7 +23,7 @@ MIN_ROUND_SPEEDUP = 1.25
 MAX_NEGLIGIBLE_ROW_COUNT = 200
 """It also ends after a round with fewer rows, whose duration is that of its fixed costs."""
 MAX_IDLE_SECONDS = 0.5
-"""If the first round of changes was such a round, and ended this recently, the freeze follows it."""
+"""The freeze directly follows a second round like that, if it has ended this recently."""
 MIN_SLOT_WAIT_SECONDS = 1.0
 MAX_UNSTREAMED_ROUND_SECONDS = 1.0
 """A `stream` move without a slot cuts over nevertheless if its rounds are this short."""

@@ -212,7 +212,7 @@ class Export:
         await self._is_admitted.wait()
         server, database = self._server, self._database
         self._properties = properties = await read_properties(server, database)
-        state = await self._open_import()
+        state, statistics_xid = await self._open_import()
         is_scanned = self._move.is_stage_only or (
             state is not ImportState.NEW and footprint.size_bytes <= MAX_SCANNED_BYTES
         )
@@ -247,7 +247,7 @@ class Export:
         )
         async with schema.explain_failures():
             await self._rounds.copy_everything(
-                footprint, original_name, settings, state, self._move.is_stage_only
+                footprint, original_name, settings, state, statistics_xid, self._move.is_stage_only
             )
         await reach_task_failpoint("postgres.after_first_round")
         if self._move.is_stage_only:
@@ -257,14 +257,15 @@ class Export:
             await self._sender.add_step(AwaitImports("the database"))
             await self._sender.verify_results()
 
-    async def _open_import(self) -> ImportState:
+    async def _open_import(self) -> tuple[ImportState, str]:
         subject = "the state of the import"
         await self._sender.add_step(OpenImport(subject))
         self._sender.expect_result(subject, None)
-        return ImportState((await self._sender.verify_results())[subject])
+        state, statistics_xid = (await self._sender.verify_results())[subject].split(" ")
+        return ImportState(state), statistics_xid
 
     async def _close_import(self) -> None:
-        await self._sender.add_step(CloseImport("the database"))
+        await self._sender.add_step(CloseImport("the database", self._rounds.statistics_xid))
         await self._sender.verify_results()
 
     async def _open_session(self, **parameters: str) -> SqlSession:

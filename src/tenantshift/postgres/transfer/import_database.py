@@ -101,6 +101,7 @@ class _ImportCheckpoint(Struct, frozen=True):
     is_unverified: bool = False  # whether a patch has altered the schema since its verification
     upgrade_statements: list[str] = []  # those that have changed the schema since
     function_resets: list[str] = []  # reverse the `upgrade_statements` that alter functions
+    statistics_xid: str = ""  # from `CloseImport`
     undo_statements: list[str] | None = None  # reverse any adjustments; None for a closed import
 
 
@@ -139,8 +140,8 @@ class ImportDatabase:
         while len(self.sessions) > kept_count:
             self.sessions.pop().close()
 
-    async def claim_import(self) -> None:
-        """Exclude the earlier transfers, and set `state`."""
+    async def claim_import(self) -> str:
+        """Exclude the earlier transfers, set `state`, and return the result of `OpenImport`."""
         data = await self._checkpoints.claim_import(self._copy, self._transfer_id)
         if data is None:
             raise build_interruption_error(self._copy)
@@ -148,6 +149,7 @@ class ImportDatabase:
             self._checkpoint = checkpoint = msgspec.msgpack.decode(data, type=_ImportCheckpoint)
             is_closed = checkpoint.undo_statements is None
             self.state = ImportState.CLOSED if is_closed else ImportState.INTERRUPTED
+        return f"{self.state} {self._checkpoint.statistics_xid if self._checkpoint else ''}"
 
     async def begin_import(self, step: BeginImport) -> None:
         """Open an earlier transfer's database, or else a copy of the predicted template."""
@@ -316,8 +318,10 @@ class ImportDatabase:
             await self.writer.read_undo_statements()
             await self._store_checkpoint(is_closed=False)
 
-    async def close_import(self) -> None:
+    async def close_import(self, statistics_xid: str) -> None:
         """Call between two rounds. The next transfer then has nothing to undo."""
+        assert self._checkpoint is not None
+        self._checkpoint = replace(self._checkpoint, statistics_xid=statistics_xid)
         await self._store_checkpoint(is_closed=True)
         self.close_sessions()
 

@@ -203,10 +203,9 @@ class Import:
         with _explain_errors(step.subject):
             match step:
                 case messages.OpenImport():
-                    await database.claim_import()
-                    return database.state
+                    return await database.claim_import()
                 case messages.CloseImport():
-                    await database.close_import()
+                    await database.close_import(step.statistics_xid)
                 case messages.BeginImport():
                     await database.begin_import(step)
                     self._attach_sessions()

@@ -39,11 +39,13 @@ class BaseStep(Struct, frozen=True, tag=True):
 
 
 class OpenImport(BaseStep, frozen=True):
-    """The first step of a transfer. Adds the `ImportState` to the reply."""
+    """The first step of a transfer. Adds `ImportState` and `statistics_xid` to the reply."""
 
 
 class CloseImport(BaseStep, frozen=True):
     """Ends a transfer after a round. The target then holds no session for the import."""
+
+    statistics_xid: str  # The target has the statistics of all earlier transactions of the source.
 
 
 class BeginImport(BaseStep, frozen=True):

@@ -27,6 +27,7 @@ from tenantshift.postgres.schema.tables import (
 from tenantshift.postgres.schema.type_oids import build_type_oid_assignment
 from tenantshift.postgres.sql.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.sql.session import SqlError, SqlSession
+from tenantshift.postgres.transfer.analyzed_tables import find_analyzed_tables
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT, ChangeStream
 from tenantshift.postgres.transfer.changes import ChangeSet, LocatorKind
 from tenantshift.postgres.transfer.index_check import IndexCheck
@@ -41,13 +42,14 @@ from tenantshift.postgres.transfer.messages import (
 )
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.reconciliation import TableReconciler
-from tenantshift.postgres.transfer.row_checks import RowChecks
+from tenantshift.postgres.transfer.row_checks import SNAPSHOT_XMIN_QUERY, RowChecks
 from tenantshift.postgres.transfer.row_samples import has_equal_sample
 from tenantshift.postgres.transfer.row_versions import MAX_UNTRACKED_BYTES, RowVersionScanner
 from tenantshift.postgres.transfer.rows import RowCopier
 from tenantshift.postgres.transfer.schema_export import SchemaExport
 from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.postgres.transfer.sequences import SequenceCopier
+from tenantshift.postgres.transfer.server_hashes import is_large_table
 from tenantshift.postgres.transfer.statistics import send_statistics
 from tenantshift.postgres.transfer.text_check import TextCheck
 from tenantshift.postgres.upgrades.comparison import UpgradePlan
@@ -106,6 +108,8 @@ class RoundCopier:
         self._needs_verification = True
         self._patched_tables: set[str] = set()  # changed row by row since their last full digest
         self._round_started_at = self.last_round_seconds = 0.0
+        self.statistics_xid = ""
+        """For `CloseImport`."""
         self.recopied_keyless_tables: list[str] = []
         """The tables that the last round copied in full for lack of a key."""
 
@@ -126,6 +130,7 @@ class RoundCopier:
         original_name: str | None,
         settings: OwnerSettings,
         state: ImportState,
+        statistics_xid: str,
         is_only_round: bool,
     ) -> None:
         """With `is_only_round`, omit what the transfer that cuts over would have to repeat."""
@@ -142,7 +147,10 @@ class RoundCopier:
             await self._sequences.read_target_states()
             unproven_names = catalogs.index_check.list_unproven_tables()
             names = await self._reconciler.reconcile_tables(tables, unproven_names)
-            filled = [t for t in tables if t.name in names or state is ImportState.INTERRUPTED]
+            if state is ImportState.CLOSED:
+                oids = await find_analyzed_tables(self._session, statistics_xid)
+                filled = [table for table in tables if table.name in names or table.oid in oids]
+        self.statistics_xid = await self._session.fetch_value(SNAPSHOT_XMIN_QUERY)
         await self._complete_tables(catalogs, filled)
         states = await self._reader.evaluate_queries(self._sequences.state_queries)
         await self._sequences.send_changes(states)
@@ -219,12 +227,21 @@ class RoundCopier:
         replaced_names |= self._add_routed_siblings({table.name for table in failed})
         stale_names = self._add_routed_siblings(self._reader.stale_names & self._tables.keys())
         replaced = await self._measure_tables(replaced_names - omitted_names - stale_names)
-        await self._rows.replace_tables(replaced)
+        await self._renew_tables(replaced)
         await self._row_checks.check_whole_tables(replaced_names)
         self.recopied_keyless_tables = [
             t.name for t in replaced if not t.key and t.size.size_bytes > MAX_UNTRACKED_BYTES
         ]
         self._patched_tables = (self._patched_tables | patched_names) - replaced_names
+
+    async def _renew_tables(self, tables: list[SqlTable]) -> None:
+        """Copy tables whose changes are unknown. Most rows of a large one are usually unchanged."""
+        compared = [table for table in tables if is_large_table(table) and not table.routing_parent]
+        names = {table.name for table in compared}
+        await self._rows.replace_tables([table for table in tables if table.name not in names])
+        if compared:
+            unproven_names = self._index_check.list_unproven_tables()
+            await self._reconciler.reconcile_tables(compared, unproven_names)
 
     async def _follow_schema_change(self) -> None:
         """Run a round that alters the target's schema. See journal/design/following-ddl.md."""

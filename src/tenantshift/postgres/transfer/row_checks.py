@@ -8,7 +8,7 @@ from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer.changes import ChangeSet
 from tenantshift.postgres.transfer.rows import build_locator_condition
 
-_SNAPSHOT_XMIN_QUERY = "SELECT pg_snapshot_xmin(pg_current_snapshot())::xid::text"
+SNAPSHOT_XMIN_QUERY = "SELECT pg_snapshot_xmin(pg_current_snapshot())::xid::text"
 
 
 class RowCheck(Protocol):
@@ -61,4 +61,4 @@ class RowChecks:
                     await check.check_rows(name, ALL_ROWS)
             self._unchecked_names[kind] = set()
         if any(check.table_names for check in self._checks.values()):
-            self._previous_xmin = await self._session.fetch_value(_SNAPSHOT_XMIN_QUERY)
+            self._previous_xmin = await self._session.fetch_value(SNAPSHOT_XMIN_QUERY)

@@ -78,7 +78,7 @@ def _build_settings(table: SqlTable) -> dict[str, str]:
 async def hash_source_tables(
     reader: SourceReader, tables: Sequence[SqlTable]
 ) -> dict[str, RowDigest]:
-    """Return the digests by name. The small tables share their round trips. A stale one is empty."""
+    """Return the digests by name, an empty one for a stale table. Small ones share round trips."""
     values, batch, batch_bytes = dict[str, bytes](), dict[str, str](), 0
     for table in tables:
         await reader.refuse_values(table, ALL_ROWS)
