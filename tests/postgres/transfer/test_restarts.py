@@ -18,6 +18,15 @@ ROW_BYTES = 1000
 CHECKSUM_QUERY = "SELECT concat(count(*), ' ', sum(hashtext(item::text))) FROM item"
 
 
+def create_large_tenant(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    with connect_to_tenant(cluster, tenant) as connection:
+        connection.execute(f"""CREATE TABLE item AS
+            SELECT id, rpad(id::text, {ROW_BYTES}) AS text FROM generate_series(1, {ROW_COUNT}) id;
+            ALTER TABLE item ADD PRIMARY KEY (id), ADD CHECK (id > 0)""")
+    return tenant
+
+
 def count_loaded_rows(connection):
     """An import accepts no connection, so its size stands for its rows."""
     query = """SELECT coalesce(max(pg_database_size(oid)) - pg_database_size('template0'), 0)
@@ -46,11 +55,7 @@ def test_copy_repeats_at_most_a_tenth(create_cluster, server, fault):
         app_server_count=0,
         orchestrator_count=1,
     )
-    (tenant,) = cluster.create_tenants("db-0", file_count=0)
-    with connect_to_tenant(cluster, tenant) as connection:
-        connection.execute(f"""CREATE TABLE item AS
-            SELECT id, rpad(id::text, {ROW_BYTES}) AS text FROM generate_series(1, {ROW_COUNT}) id;
-            ALTER TABLE item ADD PRIMARY KEY (id), ADD CHECK (id > 0)""")
+    tenant = create_large_tenant(cluster)
     failpoint = cluster.arm_failpoint("postgres.before_batch", "suspend")
     operation_id = cluster.start_operation("move", tenant, "--to=db-1")
 
@@ -82,3 +87,19 @@ def test_copy_repeats_at_most_a_tenth(create_cluster, server, fault):
         connection.execute("SET enable_seqscan = off")
         assert fetch_value(connection, "SELECT count(*) FROM item WHERE id > 0") == ROW_COUNT
     assert_nothing_leaked(cluster)
+
+
+def test_altered_row_of_a_large_table_fails_its_verification(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, orchestrator_count=1)
+    tenant = create_large_tenant(cluster)
+    failpoint = cluster.arm_failpoint("postgres.before_batch", "suspend")
+    operation_id = cluster.start_operation("move", tenant, "--to=db-1")
+
+    with suspend_copy_at_row(cluster, failpoint, 0.7 * ROW_COUNT).keep_suspended():
+        with connect_to_server(cluster, "db-1") as target:
+            target.execute(f'ALTER DATABASE "{tenant}.2.new" ALLOW_CONNECTIONS true')
+        with connect_to_server(cluster, "db-1", f"{tenant}.2.new") as connection:
+            assert connection.execute("UPDATE item SET text = 'altered' WHERE id = 1").rowcount
+
+    cluster.wait_for_operation(operation_id)
+    assert "public.item differs on the target" in cluster.list_moves(tenant=tenant)[0]["error"]
