@@ -14,7 +14,7 @@ A cutover needs an instant without open transactions. A tenant that starts its n
 
 The source lists the transactions that are older than its grace and have no transaction ID. From then on each gateway records the first statement of every
 transaction, without its values, and whether the transaction has written. Recording always would save the wait for one report, but cost every query of every tenant. So a gateway that has not
-seen a report start asks the cutover to wait 1 s for the next one.
+seen a report start asks the cutover to wait 1 s for the next one. With only that, a move beside 30 s reports took 60 s, so the source also sends the text of each slow query.
 
 A wrong guess costs only time. A statement that has also started a write is never held, so the move waits rather than the write. A hold ends 10 s after the source's last request.
 

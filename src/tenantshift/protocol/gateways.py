@@ -197,7 +197,8 @@ class PrepareSessions(Request[bool], frozen=True):
     """
 
     copy: CopyId
-    report_pids: list[int]  # of the long transactions that have written nothing
+    reports: dict[int, str]
+    """The long transactions that have written nothing: by PID, the query if that is slow too."""
     lock_holder_pids: list[int] | None = None  # Unless None, no other session takes a lock.
 
 

@@ -231,6 +231,9 @@ class RunningProxy:
     def transfer_sessions(self, tenant):
         """Runs a cutover that ends every backend, and keeps the database and its OIDs."""
         assert self.call("pause_tenant", tenant, TIMEOUT_SECONDS)
+        self.finish_cutover(tenant)
+
+    def finish_cutover(self, tenant):
         self.execute_on_server(
             f"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = '{tenant}'"
         )

@@ -7,7 +7,7 @@ wrong guess costs only time. See journal/design/long-reports.md.
 
 import re
 from collections import Counter
-from collections.abc import Collection, Hashable, Iterator
+from collections.abc import Collection, Hashable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
@@ -122,14 +122,17 @@ class ReportHold:
         self._varied_report_counts = Counter[Hashable]()  # by session and by application
         self._unseen_report_at = 0.0
 
-    def mark_reports(self, sessions: Collection["Session"], pids: Collection[int]) -> bool:
-        """Learn from the reports on the backends `pids`. Return whether the cutover should wait."""
+    def mark_reports(self, sessions: Collection["Session"], queries: Mapping[int, str]) -> bool:
+        """Learn from `PrepareSessions.reports`. Return whether the cutover should wait."""
         self._transactions = {s: item for s, item in self._transactions.items() if s in sessions}
-        reporters = [s for s in sessions if s.backend and s.backend.pid in pids and s.is_busy()]
+        reporters = [s for s in sessions if s.backend and s.backend.pid in queries and s.is_busy()]
         for session in reporters:
             transaction = self._transactions.get(session)
             if transaction is None:
                 self._unseen_report_at = get_boot_time()
+                query = queries[session.backend.pid] if session.backend else ""
+                signatures = _list_signatures(query.encode())
+                self._report_signatures.update(hash(item) for item in signatures)
             elif transaction.signature is not None and not transaction.is_report:
                 transaction.is_report = True
                 if transaction.signature not in self._report_signatures:

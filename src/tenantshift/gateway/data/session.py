@@ -569,6 +569,11 @@ class Session(Connection):
         self.send_bytes(messages if self.is_greeted else self._build_greeting(backend, messages))
         backend.flush_notifications(self)
         backend.flush_replies()
+        # The pause may have been answered already, and the saved state is still current.
+        is_held = self.tenant.is_paused and not self.is_admitted and self.backend is backend
+        if is_held and self.state and not (self.state.channels or backend.buffer):
+            self._detach_backend(backend)
+            pool.release_backend(backend)
 
     def _build_greeting(self, backend: Backend, parameter_messages: bytes) -> bytes:
         self.is_greeted, self.is_admitted, self.held_since = True, False, None

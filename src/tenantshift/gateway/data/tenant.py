@@ -145,7 +145,7 @@ class Tenant:
 
     async def prepare_pause(self, request: PrepareSessions) -> bool:
         """Implement `DataPlane.prepare_pause`."""
-        if self.reports is None and (request.report_pids or request.lock_holder_pids):
+        if self.reports is None and (request.reports or request.lock_holder_pids):
             self.reports = ReportHold()
         if self.reports:
             if self._report_timer:
@@ -153,7 +153,7 @@ class Tenant:
             loop = asyncio.get_running_loop()
             self._report_timer = loop.call_later(REPORT_HOLD_SECONDS, self._release_reports)
             self.reports.lock_holder_pids = request.lock_holder_pids
-            should_wait = self.reports.mark_reports(self.sessions, request.report_pids)
+            should_wait = self.reports.mark_reports(self.sessions, request.reports)
             self._continue_sessions()
             if should_wait or request.lock_holder_pids:
                 return should_wait

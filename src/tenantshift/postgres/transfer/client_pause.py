@@ -42,7 +42,9 @@ MAX_REPORT_WAIT_SECONDS = 2.5 * MAX_REPORT_SECONDS
 REQUEST_TIMEOUT_SECONDS = 1.0
 
 _READERS_QUERY = """
-SELECT pid, xact_start, extract(epoch FROM clock_timestamp() - xact_start)::float
+SELECT pid, xact_start, extract(epoch FROM clock_timestamp() - xact_start)::float,
+    CASE WHEN state = 'active' AND query_start < now() - make_interval(secs => %s) THEN query
+    ELSE '' END
 FROM pg_stat_activity
 WHERE datname = %s AND pid <> ALL(%s::int[]) AND backend_type = 'client backend'
     AND xact_start IS NOT NULL AND backend_xid IS NULL AND wait_event IS DISTINCT FROM 'advisory'
@@ -87,10 +89,10 @@ class ClientPause:
             raise CutoverBlockedError(f"the cutover waits, because {blocker}")
 
     async def _prepare_sessions(
-        self, report_pids: list[int], lock_holder_pids: list[int] | None = None
+        self, reports: dict[int, str], lock_holder_pids: list[int] | None = None
     ) -> bool:
         """Return whether a gateway asks the cutover to wait for a report."""
-        request = PrepareSessions(self._move.source_copy, report_pids, lock_holder_pids)
+        request = PrepareSessions(self._move.source_copy, reports, lock_holder_pids)
         addresses = self._gateways.list_serving_gateways(request.copy)
         calls = (self._gateways.try_call(address, request, STEP_SECONDS) for address in addresses)
         return any(await gather_all(calls))
@@ -103,7 +105,7 @@ class ClientPause:
                 holder = describe_holder(min(holders))
                 raise CutoverBlockedError(f"the cutover waits, because {holder}")
             if self._move.is_escalated:
-                await self._prepare_sessions([], sorted({holder.pid for holder in holders}))
+                await self._prepare_sessions({}, sorted({holder.pid for holder in holders}))
                 await asyncio.sleep(HOLD_INTERVAL_SECONDS)
                 holders = await self._locks.list_holders()
             else:
@@ -119,8 +121,9 @@ class ClientPause:
         if self._move.is_escalated:
             lock_holder_pids = list[int]()
         while not self._move.ends_blocking_sessions:
-            rows = await self._server.fetch_rows(_READERS_QUERY, self._database, list(own_pids))
-            ages, now = {(pid, start): age for pid, start, age in rows}, self._get_time()
+            parameters = min_age / 2, self._database, list(own_pids)
+            rows = await self._server.fetch_rows(_READERS_QUERY, *parameters)
+            ages, now = {(pid, start): age for pid, start, age, _ in rows}, self._get_time()
             reports = {pid: age for (pid, _), age in ages.items() if age >= min_age}
             # A younger transaction can be the start of a report.
             watched = {key for key in ages if watched is None or key in watched}
@@ -133,7 +136,8 @@ class ClientPause:
                 is_late = now - self._first_report_at > MAX_REPORT_WAIT_SECONDS
                 if is_late or max(reports.values()) > MAX_REPORT_SECONDS:
                     return
-            if not await self._prepare_sessions(sorted(reports), lock_holder_pids):
+            queries = {pid: query for pid, _, _, query in rows if pid in reports}
+            if not await self._prepare_sessions(queries, lock_holder_pids):
                 return
             if reports and now - started_at > WAIT_REPORT_SECONDS:
                 pid = max(reports, key=reports.__getitem__)

@@ -21,8 +21,10 @@ def long_hold(monkeypatch):
     monkeypatch.setattr(tenant_module, "REPORT_HOLD_SECONDS", 600)
 
 
-def prepare_pause(proxy, tenant, report_pids=(), lock_holder_pids=None):
-    request = PrepareSessions(CopyId(tenant, 1), list(report_pids), lock_holder_pids)
+def prepare_pause(proxy, tenant, report_pids=(), lock_holder_pids=None, query=""):
+    request = PrepareSessions(
+        CopyId(tenant, 1), dict.fromkeys(report_pids, query), lock_holder_pids
+    )
     return proxy.call("prepare_pause", request)
 
 
@@ -75,6 +77,17 @@ def test_held_report_continues_in_the_transaction_that_its_client_began(proxy, e
     assert [fetch_value(client, f"SHOW {name}") for name in names] == ["serializable", "a;b", "5MB"]
     client.execute("INSERT INTO note VALUES (1); ROLLBACK")
     assert fetch_value(client, REPORT.format(0)) == 0
+
+
+def test_slow_query_of_a_report_that_began_before_the_hold_is_recognized(proxy, executor):
+    tenant = proxy.create_tenant("session")
+    first, second = proxy.connect(tenant), proxy.connect(tenant)
+    with first.transaction():
+        assert prepare_pause(proxy, tenant, [first.info.backend_pid], query=REPORT.format(0))
+    report = executor.submit(fetch_value, second, REPORT.format(1))
+    proxy.wait_for_statistic("waiting_client_count", 1)
+    proxy.transfer_sessions(tenant)
+    assert report.result() == 1
 
 
 def test_report_is_held_with_the_begin_of_its_batch(proxy):

@@ -185,13 +185,27 @@ def test_pause_lets_a_client_finish_its_cursor(proxy, executor, monkeypatch):
     monkeypatch.setattr(session_state, "TRANSIENT_OBJECT_SECONDS", 600)
     tenant, client = connect_session(proxy)
     client.execute("DECLARE rows CURSOR WITH HOLD FOR SELECT generate_series(1, 2)")
-    assert proxy.call("prepare_pause", PrepareSessions(CopyId(tenant, 1), []))
+    assert proxy.call("prepare_pause", PrepareSessions(CopyId(tenant, 1), {}))
     assert not proxy.call("pause_tenant", tenant, 0.1)
     cutover = executor.submit(proxy.transfer_sessions, tenant)
     assert [fetch_value(client, "FETCH rows") for _ in range(2)] == [1, 2]
     client.execute("CLOSE rows")
     cutover.result()
     assert fetch_value(client, "SELECT 3") == 3
+
+
+def test_session_that_gets_its_backend_during_a_pause_follows_the_cutover(start_proxy, executor):
+    """A login of pg_dump had this order."""
+    proxy = start_proxy(pool_size=1)
+    tenant, first = connect_session(proxy)
+    first.execute("SELECT pg_advisory_lock(1)")
+    login = executor.submit(proxy.connect, tenant)
+    proxy.wait_for_statistic("waiting_client_count", 1)
+    assert proxy.call("pause_tenant", tenant, 60)
+    first.close()
+    second = login.result()
+    proxy.finish_cutover(tenant)
+    assert fetch_value(second, "SELECT 1") == 1
 
 
 def test_session_keeps_its_backend_if_the_cutover_is_called_off(proxy):
