@@ -71,8 +71,13 @@ class MovesConfig(Section, frozen=True, kw_only=True):
     blocked_cutover_deadline_s: Annotated[
         float,
         Meta(gt=0, le=10**9),
-        describe_key("A cutover that sessions block for this long may pause for up to 2 minutes."),
+        describe_key("A cutover that is blocked for this long may use `blocked_write_pause_ms`."),
     ] = 120.0
+    blocked_write_pause_ms: Annotated[
+        int,
+        Meta(ge=1, le=180_000),
+        describe_key("Replaces `max_write_pause_ms` after that deadline, if it is longer."),
+    ] = 120_000
     max_concurrent_cutovers: Annotated[
         Annotated[int, Meta(ge=1, le=1_000)],
         describe_key("The most staged moves that catch up and cut over on one server at once."),

@@ -58,6 +58,7 @@ def _build_orchestrator(layout: Layout, identity: ProcessIdentity) -> ProcessSpe
         etcd_tls_directory=fleet.etcd.tls_directory if existing_addresses else own_tls_directory,
         max_write_pause_ms=fleet.moves.max_write_pause_ms,
         blocked_cutover_deadline_seconds=fleet.moves.blocked_cutover_deadline_s,
+        blocked_write_pause_ms=fleet.moves.blocked_write_pause_ms,
         max_concurrent_cutovers=fleet.moves.max_concurrent_cutovers,
         rebalancer_enabled=fleet.rebalancer.enabled,
         rebalancer_dead_band=fleet.rebalancer.dead_band,

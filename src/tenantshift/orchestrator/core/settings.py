@@ -28,6 +28,9 @@ class OrchestratorSettings(ProcessSettings, frozen=True, kw_only=True):
     blocked_cutover_deadline_seconds: Annotated[
         float, Meta(gt=0, description="a cutover that sessions block for this long escalates")
     ] = 120.0
+    blocked_write_pause_ms: Annotated[
+        int, Meta(ge=1, description="the write pause of a cutover that has escalated")
+    ] = 120_000  # This leaves a third of the promised 3 minutes for a failover during the pause.
     max_concurrent_cutovers: Annotated[
         int, Meta(ge=1, description="most staged moves that catch up on one server at once")
     ] = 8

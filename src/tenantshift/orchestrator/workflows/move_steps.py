@@ -49,8 +49,6 @@ from tenantshift.protocol.types import (
 )
 
 PROMPT_ACTIVATION_SECONDS = 1.0
-ESCALATED_WRITE_PAUSE_MS = 120_000
-"""This leaves a third of the promised 3 minutes for a failover during the pause."""
 COPIED_BYTES_PER_SECOND = 100e6
 MAX_OUTAGE_SECONDS = 900.0
 
@@ -259,7 +257,7 @@ class MoveSteps:
         source = self._get_endpoint(move.source, move.source_incarnation)
         pause_ms = settings.max_write_pause_ms or DRIVERS[source.driver].default_max_write_pause_ms
         if move.escalated_run_count:
-            pause_ms = max(pause_ms, ESCALATED_WRITE_PAUSE_MS)
+            pause_ms = max(pause_ms, settings.blocked_write_pause_ms)
         return MoveParameters(
             move_id=move.id,
             tenant=move.tenant,
