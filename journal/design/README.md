@@ -4,6 +4,8 @@
 
 - [The cutover protocol](cutover-protocol.md)
 - [Staged moves](staged-moves.md)
+- [A staged server is made durable once](unsynced-staging.md)
+- [A change feed follows its tenant](change-feeds.md)
 - [Cutovers that a tenant blocks](blocked-cutovers.md)
 - [Write pause and the data path](write-pause.md)
 - [The commits in a cutover's pause](cutover-commits.md)

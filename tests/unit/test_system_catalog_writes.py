@@ -23,6 +23,7 @@ PERMITTED_FILES = {
     "postgres/fencing/write_fence.py",
     "postgres/lifecycle/copies.py",
     "postgres/lifecycle/drop_obstacles.py",
+    "postgres/moves/change_feeds.py",
     "postgres/moves/handoff_rename.py",
     "postgres/schema/amendments.py",
     "postgres/schema/confinement.py",

@@ -72,11 +72,11 @@ def record_damage(transaction: RecordTransaction, server: ServerRecord) -> Serve
         return None
     if (region := read_region(transaction)).recovery_attempt_id:
         transaction.put(REGION, replace(region, recovery_attempt_id=None))
-    if server.state is not ServerState.REBUILDING:
+    if server.state is ServerState.ACTIVE:  # Otherwise it stays out of service as it is.
         server = change_server_state(server, ServerState.DRAINED, DAMAGE_REASON)
     damaged = replace(
         server,
-        sync_state=SyncState.DAMAGED,
+        sync_state=SyncState.DAMAGED if server.state is ServerState.DRAINED else SyncState.DURABLE,
         damage_count=server.damage_count + 1,
         confirmed_boot_id=transaction.boot_id,
         quarantine_reason=None,

@@ -30,6 +30,7 @@ from tenantshift.postgres.monitors.patroni import PatroniMonitor
 from tenantshift.postgres.monitors.postmaster import PostmasterMonitor
 from tenantshift.postgres.monitors.preflight import Preflight
 from tenantshift.postgres.monitors.resources import STANDBY_INTERVAL_SECONDS, ResourceMonitor
+from tenantshift.postgres.moves.change_feeds import ProvideFeeds
 from tenantshift.postgres.moves.driver import PostgresDriver
 from tenantshift.postgres.moves.import_names import restore_original_names
 from tenantshift.postgres.moves.retired_sessions import RetiredSessions
@@ -292,6 +293,7 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     gateways.FindActiveEpoch: lambda primary: primary.gateway_requests.find_active_epoch,
     gateways.GetLoginFacts: lambda primary: primary.gateway_requests.get_login_facts,
     gateways.SetPoolMode: lambda primary: primary.directory.set_pool_mode,
+    ProvideFeeds: lambda primary: primary.driver.provide_feeds,
     ProvideAccess: lambda primary: primary.driver.provide_access,
     postgres.GetRoleVerifier: lambda primary: primary.roles.get_verifier,
     gateways.GetRoleVersion: lambda primary: primary.roles.get_version,

@@ -284,6 +284,7 @@ class TenantView(View, frozen=True, kw_only=True):
     pin_expires_at: datetime | None = None
     move_id: str | None = None
     connection_url: str | None = None
+    replication_url: str | None = None
     pool_mode: str | None = None
     single_host_urls: list[str] = []  # one per gateway, for drivers that accept only one host
     copies: list[LiveCopyView] = []

@@ -52,10 +52,10 @@ def run_cluster(create_cluster, replica_count=1, has_volatile_disks=False, **ove
 
 
 def enter_unsynced(cluster, waits=True):
-    """Returns the ID of the operation that keeps the state: a move that cannot start."""
-    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    """Returns the ID of the operation that keeps the state: a drain that cannot start."""
+    cluster.create_tenants("db-0", file_count=0)
     cluster.run_json("region", "pause")
-    operation_id = cluster.start_operation("move", tenant, "--to", TARGET)
+    operation_id = cluster.start_operation("drain", "db-0")
     request_unsynced(cluster, TARGET, operation_id)
     if waits:
         wait_for_sync_state(cluster, TARGET, "unsynced")
@@ -81,13 +81,15 @@ def assert_probe_rows(cluster):
 
 
 def assert_is_erased(cluster):
-    server = wait_for_sync_state(cluster, TARGET, "damaged")
-    assert (server["state"], server["incarnation"]) == ("drained", 2)
+    def is_restored():
+        server = cluster.get_servers()[TARGET]
+        return (server["incarnation"], server["state"]) == (2, "active")
+
+    wait_until(is_restored, f"{TARGET} is back in service")
     cluster.start()  # This waits for the standbys' clones.
     assert read_fsync_settings(cluster, TARGET) == {"on"}
     with connect_to_server(cluster, TARGET) as connection:
         assert fetch_value(connection, "SELECT to_regclass('tenantshift.probe')") is None
-    cluster.run_json("uncordon", TARGET)
     cluster.create_tenants(TARGET, file_count=0)
 
 

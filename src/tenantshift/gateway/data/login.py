@@ -34,6 +34,7 @@ class Startup:
     """Set by SQL on a shared backend, because it often differs between its clients."""
     parameters: dict[bytes, bytes]
     """The other settings, for the startup packet of each backend."""
+    is_replication: bool = False
 
 
 @dataclass
@@ -82,15 +83,18 @@ async def read_startup(
         raise FatalError(SqlState.INVALID_AUTHORIZATION, "SSL required")
     parameters = parse_startup_parameters(body)
     _negotiate_version(client, code, parameters)
-    if parameters.pop(b"replication", b"off").lower() not in _FALSE_VALUES:
-        message = "the gateway does not accept replication connections"
+    replication = parameters.pop(b"replication", b"off").lower()
+    if replication not in (b"database", *_FALSE_VALUES):
+        message = "the gateway does not accept physical replication connections"
         raise FatalError(SqlState.FEATURE_NOT_SUPPORTED, message)
     role = _decode_name(parameters.pop(b"user", b""), "user")
     tenant = _decode_name(parameters.pop(b"database", b"") or role.encode(), "database")
     if (peer := client.transport.get_extra_info("peername")) is None:
         raise ConnectionResetError("the client has closed the connection")
     application_name = parameters.pop(b"application_name", None)
-    return Startup(tenant, role, peer[0], uses_tls, application_name, parameters)
+    return Startup(
+        tenant, role, peer[0], uses_tls, application_name, parameters, replication == b"database"
+    )
 
 
 def _negotiate_version(client: Connection, version: int, parameters: dict[bytes, bytes]) -> None:

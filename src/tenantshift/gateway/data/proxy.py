@@ -17,6 +17,7 @@ from tenantshift.gateway.data.context import Context
 from tenantshift.gateway.data.errors import FatalError, ProtocolError, SqlState
 from tenantshift.gateway.data.login import CancelRequest, Login, Startup, read_startup
 from tenantshift.gateway.data.messages import pack_integer
+from tenantshift.gateway.data.replication.relay import relay_replication
 from tenantshift.gateway.data.session import Session
 from tenantshift.gateway.data.tenant import POLL_INTERVAL_SECONDS, Tenant
 from tenantshift.gateway.interface import (
@@ -221,7 +222,9 @@ class Proxy:
         try:
             async with asyncio.timeout(timeout_seconds):
                 request = await read_startup(session, self._context.tls.for_clients)
-            if isinstance(request, Startup):
+            if isinstance(request, Startup) and request.is_replication:
+                await relay_replication(session, await self._authenticate_session(session, request))
+            elif isinstance(request, Startup):
                 session.start_relaying(await self._authenticate_session(session, request))
             else:
                 await self._handle_cancel_request(request)

@@ -91,8 +91,10 @@ async def add_connection_urls(core: OrchestratorCore, views: list[TenantView]) -
             created_at = parse_id_time(details.tenant_id)
             gateways = candidates[max(time for time in candidates if time <= created_at)]
             addresses = [gateway.sql for gateway in choose_url_gateways(gateways, tenant)]
+            url = postgres.format_connection_url(details.owner, addresses, tenant)
             urls[tenant] = {
-                "connection_url": postgres.format_connection_url(details.owner, addresses, tenant),
+                "connection_url": url,
+                "replication_url": f"{url}?replication=database",
                 "pool_mode": details.pool_mode,
                 "single_host_urls": [
                     postgres.format_connection_url(details.owner, [address], tenant)

@@ -23,8 +23,11 @@ class CopySource(Protocol):
         `CutoverBlockedError` names a session or a table that prevents a short pause.
         """
 
-    async def freeze(self) -> FreezePoint:
-        """Stop the database's writes, send the last changes, and return the copy's position."""
+    async def freeze(self, spared_pids: list[int]) -> FreezePoint:
+        """Stop the database's writes, send the last changes, and return the copy's position.
+
+        The sessions `spared_pids`, which cannot write, stay connected.
+        """
 
     async def wait_for_fence(self) -> None:
         """Return once no statement of an earlier `freeze` can still stop the writes."""

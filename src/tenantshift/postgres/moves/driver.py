@@ -17,6 +17,7 @@ from tenantshift.postgres.lifecycle.partial_imports import build_mark_removal
 from tenantshift.postgres.lifecycle.usage import UsageTracker
 from tenantshift.postgres.moves.asynchronous_handoff import AsynchronousFreezes
 from tenantshift.postgres.moves.audit import list_unmanaged_data, scan_server
+from tenantshift.postgres.moves.change_feeds import ProvideFeeds, drop_database_slots
 from tenantshift.postgres.moves.committer import LedgerCommitter
 from tenantshift.postgres.moves.conversion_check import ConversionCheck
 from tenantshift.postgres.moves.copy_engine import CopySource, CopyTarget
@@ -341,7 +342,11 @@ class PostgresDriver:
                 | records.ImportResumed(move=MoveParameters(target_copy=copy))
             ):
                 await self._close_import(copy)
+                await drop_database_slots(self.server, self.names.get_name(copy))
                 return [build_mark_removal(copy)]  # The import is no longer prepared.
+            case records.RetiredCopyDropped(copy=copy):  # Its deletion may be deferred for hours.
+                if self.ledger.state.get_role(copy) is CopyRole.RETIRED:
+                    await drop_database_slots(self.server, self.names.get_name(copy))
             case records.TenantDeleted(copy=copy):
                 # An operator may have restored the tenant's database under its name.
                 if self.ledger.state.get_role(copy) is CopyRole.ACTIVE:
@@ -533,6 +538,9 @@ class PostgresDriver:
 
     async def provide_access(self, request: ProvideAccess) -> None:
         await self._require_incoming_move(request.copy).provide_access(request)
+
+    async def provide_feeds(self, request: ProvideFeeds) -> None:
+        await self._require_incoming_move(request.copy).provide_feeds(request)
 
     async def apply_batch(self, request: ApplyBatch) -> list[str] | None:
         return await self._require_incoming_move(request.copy).apply_batch(request)

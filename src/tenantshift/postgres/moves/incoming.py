@@ -10,6 +10,7 @@ from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.access.hba import HbaCheck
 from tenantshift.postgres.access.registry import RoleRegistry
 from tenantshift.postgres.access.transfer import AccessImport, ProvideAccess
+from tenantshift.postgres.moves.change_feeds import FeedImport, ProvideFeeds
 from tenantshift.postgres.moves.copy_engine import CopyTarget
 from tenantshift.postgres.sql.catalog_text import refuse_invalid_text
 from tenantshift.postgres.sql.server import PostgresServer
@@ -44,6 +45,7 @@ class IncomingMove:
         self._transfer_id = b""
         self._transfer_lock = asyncio.Lock()
         self._is_closed = False
+        self._feeds = FeedImport(context.server, context.names.get_name(copy))
 
     async def provide_access(self, request: ProvideAccess) -> None:
         context = self._context
@@ -56,6 +58,10 @@ class IncomingMove:
             )
         await self._access.provide_access(request.access)
 
+    async def provide_feeds(self, request: ProvideFeeds) -> None:
+        async with self._transfer_lock:
+            await self._feeds.provide_feeds(request.slots)
+
     async def apply_batch(self, request: ApplyBatch) -> list[str] | None:
         async with self._transfer_lock:
             if request.transfer_id > self._transfer_id and request.sequence == 1:
@@ -65,6 +71,7 @@ class IncomingMove:
         return await self._target.apply_batch(request)
 
     async def _replace_transfer(self, transfer_id: bytes) -> None:
+        await self._feeds.discard_slots()
         if self._target:
             await self._target.close()
         if not self._is_closed:
@@ -77,10 +84,13 @@ class IncomingMove:
         self._target.check_freeze_point(msgspec.msgpack.decode(point.changes, type=FreezePoint))
         names = self._context.names
         name_check = names.check_name_unused(names.get_original_name(self._copy))
-        await gather_all([self._access.verify_access(), name_check])
+        await gather_all(
+            [self._access.verify_access(), name_check, self._feeds.create_slots(point.digest)]
+        )
 
     async def close(self) -> None:
         self._is_closed = True
+        self._feeds.close()
         if self._access:
             await self._access.close()
         if self._target:

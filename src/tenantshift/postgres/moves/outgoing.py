@@ -12,6 +12,7 @@ import msgspec
 from tenantshift.concurrency.tasks import gather_pair
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.postgres.access.transfer import AccessExport
+from tenantshift.postgres.moves.change_feeds import FeedExport
 from tenantshift.postgres.moves.copy_engine import CopySource
 from tenantshift.postgres.moves.property_guard import read_property_digest
 from tenantshift.postgres.schema.concurrent_ddl import check_no_concurrent_ddl
@@ -50,6 +51,12 @@ class OutgoingMove:
         self._move = move
         self._server = context.exports.server
         self.access = self._build_access()
+        self._feeds = FeedExport(
+            self._server,
+            ServerClient(context.exports.network),
+            move,
+            lambda: context.names.get_name(move.source_copy),
+        )
         self.property_digest = ""
         """The database's properties at the latest check. The handoff compares them again."""
         self._source: CopySource | None = None
@@ -75,6 +82,7 @@ class OutgoingMove:
         if self._source is None:
             await install_plpgsql(self._server)
             await check_no_concurrent_ddl(self._server, context.names.get_name(move.source_copy))
+            await self._feeds.mark_database()
             # This refuses a database that cannot move, before the copy.
             await read_property_digest(self._server, context.names.get_name(move.source_copy))
             await self.access.send_changes()
@@ -98,7 +106,9 @@ class OutgoingMove:
         # A move that cannot cut over now must not suspend its servers' other moves.
         is_paused, had_failed_check = context.is_paused(move), self._has_failed_check
         self._has_failed_check = True
+        await self._feeds.check_subscribers()
         await source.catch_up(report_progress, not (is_paused or had_failed_check))
+        await self._feeds.prepare_cutover()
         await context.standbys.confirm_cutover(ServerClient(context.exports.network), move.target)
         await self.access.prepare_cutover(await context.exports.gateways.prepare_cutover(move))
         self.property_digest = await read_property_digest(self._server, database)
@@ -110,8 +120,11 @@ class OutgoingMove:
         """The result contains the transfer's own point, whose `lsn` restarts in each transfer."""
         assert self._source is not None
         async with self._end_interrupted_transfer():
-            point, _ = await gather_pair(self._source.freeze(), self.access.send_changes())
-        return FreezePoint(self._context.issue_position(), b"", msgspec.msgpack.encode(point))
+            point, _ = await gather_pair(
+                self._source.freeze(self._feeds.sender_pids), self.access.send_changes()
+            )
+        feeds = await self._feeds.finish_feeds()
+        return FreezePoint(self._context.issue_position(), feeds, msgspec.msgpack.encode(point))
 
     async def wait_for_fence(self) -> None:
         if self._source:

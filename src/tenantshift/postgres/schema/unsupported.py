@@ -16,6 +16,11 @@ from tenantshift.postgres.schema.unquoted_names import UNQUOTED_NAMES_QUERY
 from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.protocol.change_feeds import (
+    FEED_APPLICATION_NAME,
+    FIRST_EPOCH_SETTING,
+    SUPPORTED_PLUGINS,
+)
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
 ACCEPTANCE_SETTING = "tenantshift.accepted_differences"
@@ -25,6 +30,8 @@ _DATABASE_OID = "(SELECT oid FROM pg_database WHERE datname = current_database()
 # A subscription remembers a position in its publisher's WAL, and would skip a new server's changes
 # up to that number. So it must be created again, and not only pointed at the target.
 _SLOT_FIX = (
+    "connect its subscriber to the tenant's replication_url, with the plugin pgoutput or "
+    "test_decoding and without two_phase. Otherwise "
     "its consumer loses each change that is made while no slot exists, so either (1) stop the "
     "writes, note the result of `SELECT pg_logical_emit_message(true, 'move', '')`, wait until "
     "`SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = %L` reaches it, drop "
@@ -39,13 +46,21 @@ _SUBSCRIPTION_FIX = (
     "`ALTER SUBSCRIPTION %1$I SET (slot_name = NONE)` and `DROP SUBSCRIPTION %1$I`; move; and "
     "create it again WITH (create_slot = false, copy_data = false, slot_name = %3$L)"
 )
+# Once a slot may have moved, a subscriber that is absent only delays the cutover.
+_IS_MOVABLE_SLOT = f"""
+plugin IN {SUPPORTED_PLUGINS} AND NOT two_phase AND (
+    active AND EXISTS (SELECT FROM pg_stat_get_activity(active_pid)
+        WHERE application_name = '{FEED_APPLICATION_NAME}')
+    OR EXISTS (SELECT FROM pg_db_role_setting, unnest(setconfig) item
+        WHERE setdatabase = datoid AND starts_with(item, '{FIRST_EPOCH_SETTING}=')))
+"""
 _SHARED_OBJECTS_QUERY = f"""
 SELECT format('subscription %I would stop receiving changes', subname),
         format({quote_literal(_SUBSCRIPTION_FIX)}, subname, concat('pg_', oid), subslotname)
     FROM pg_subscription WHERE subdbid = (SELECT oid FROM pg_database WHERE datname = {{0}})
 UNION ALL SELECT format('replication slot %I would lose its position', slot_name),
         format({quote_literal(_SLOT_FIX)}, slot_name)
-    FROM pg_replication_slots WHERE database = {{0}} AND NOT temporary
+    FROM pg_replication_slots WHERE database = {{0}} AND NOT temporary AND NOT ({_IS_MOVABLE_SLOT})
 UNION ALL SELECT format('database %I has IS_TEMPLATE true, so it could not be dropped', datname),
         format('run ALTER DATABASE %I IS_TEMPLATE false', datname)
     FROM pg_database WHERE datname = {{0}} AND datistemplate

@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import struct
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from tenantshift.concurrency.tasks import cancel_tasks, discard_future
@@ -32,11 +32,6 @@ _STREAMED_COMMIT = b"committing streamed transaction TXN "
 # PostgreSQL would spill a transaction beyond `logical_decoding_work_mem` to one file for each
 # subtransaction. With `stream-changes` it sends the transaction instead, but without its rows.
 _OPTIONS = """("skip-empty-xacts" 'on', "stream-changes" 'on')"""
-# Since 15.19, 16.15, 17.11 and 18.6, even a superuser's session can use only the listed plugins.
-_ALLOW_PLUGIN = """
-SELECT set_config('output_plugin_libraries', 'test_decoding', false)
-WHERE current_setting('output_plugin_libraries', true) IS NOT NULL
-"""
 _RAISE_MEMORY_LIMIT = """
 SELECT set_config(name, '64MB', false) FROM pg_settings
 WHERE name = 'logical_decoding_work_mem' AND setting::int < 65536
@@ -79,6 +74,14 @@ _OWN_WRITERS_QUERY = """
 SELECT backend_xid::text::int8 FROM pg_stat_activity WHERE datname = %s AND backend_xid IS NOT NULL
 UNION ALL SELECT transaction::text::int8 FROM pg_prepared_xacts WHERE database = %s
 """
+
+
+def build_plugin_permission(plugins: Sequence[str]) -> str:
+    """Since 15.19, 16.15, 17.11 and 18.6, even a superuser's session uses only listed plugins."""
+    return (
+        f"SELECT set_config('output_plugin_libraries', '{', '.join(plugins)}', false) "
+        "WHERE current_setting('output_plugin_libraries', true) IS NOT NULL"
+    )
 
 
 class TransactionSnapshot(NamedTuple):
@@ -132,7 +135,7 @@ class ChangeStream:
         `timeout_seconds` each.
         """
         timeout = f"SET lock_timeout = {int(timeout_seconds * 1000)}"
-        await self._walsender.execute(timeout, _ALLOW_PLUGIN)
+        await self._walsender.execute(timeout, build_plugin_permission(["test_decoding"]))
         try:
             if not await self._create_slot():
                 self.obstacle = "tables are altered or truncated whenever a slot is being created"

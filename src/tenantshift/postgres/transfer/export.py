@@ -141,8 +141,8 @@ class Export:
         self._copying = self._start_task(self._prepare_cutover(suspends_work))
         await self._wait_for_task(self._copying)
 
-    async def freeze(self) -> FreezePoint:
-        self._fencing = self._start_task(self._block_writes())
+    async def freeze(self, spared_pids: list[int]) -> FreezePoint:
+        self._fencing = self._start_task(self._block_writes(spared_pids))
         await self._wait_for_task(self._fencing)
         await reach_task_failpoint("postgres.after_fence")
         self._copying = self._start_task(self._rounds.copy_last_changes())
@@ -302,14 +302,14 @@ class Export:
     def _list_own_pids(self) -> list[int]:
         return [session.pid for session in self._sessions]
 
-    async def _block_writes(self) -> None:
+    async def _block_writes(self, spared_pids: list[int]) -> None:
         listeners = await self._clients.pause_clients()
         await reach_task_failpoint("postgres.after_pause")
         try:
             await gather_all(
                 [
                     self._lock_cutover(),
-                    self._clients.block_writes(self._list_own_pids(), listeners),
+                    self._clients.block_writes(self._list_own_pids() + spared_pids, listeners),
                 ]
             )
         finally:

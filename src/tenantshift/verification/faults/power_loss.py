@@ -22,8 +22,13 @@ def _get_image(directory: Path) -> Path:
 
 
 def _mount_image(directory: Path) -> None:
-    options = "--options=loop,discard,commit=600"
-    subprocess.run(["mount", options, _get_image(directory), directory], check=True)
+    """Uses a new device, because another mount namespace can keep the old file system alive."""
+    argv = ["losetup", "--find", "--show", str(_get_image(directory))]
+    device = subprocess.check_output(argv, text=True).strip()
+    try:
+        subprocess.run(["mount", "--options=discard,commit=600", device, directory], check=True)
+    finally:
+        subprocess.run(["losetup", "--detach", device], check=True)  # effective at the unmount
 
 
 def _try_unmount(directory: Path) -> bool:

@@ -139,7 +139,7 @@ def test_unknown_database(proxy, name):
 
 
 def test_replication_connection_is_refused(proxy):
-    assert_login_fails(proxy, proxy.create_tenant(), "replication", replication="database")
+    assert_login_fails(proxy, proxy.create_tenant(), "physical", replication="true")
 
 
 def test_startup_parameters_apply_only_to_their_client(start_proxy):

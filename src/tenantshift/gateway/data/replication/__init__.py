@@ -1,0 +1,1 @@
+"""Relays logical replication connections, and keeps their streams continuous across moves."""
