@@ -80,6 +80,10 @@
 - [Reads on a superseded PostgreSQL primary](postgres-reads.md)
 - [The gateway's control plane](gateway-control-plane.md)
 - [The gateway's data plane](gateway-data-plane.md)
+- [The connection budget](gateway-connection-budget.md)
+- [Throttling a tenant's writes](gateway-throttle.md)
+- [Restarting and adding gateways](gateway-restarts.md)
+- [Reads from standbys](gateway-standby-reads.md)
 - [A cancelled commit through PgBouncer](cancelled-commits.md)
 - [Servers whose promotion can lose commits](durability.md)
 - [A move must not leave a tenant outside the WAL archive](wal-archiving.md)

@@ -1,5 +1,6 @@
 """The contract between the gateway's data plane and its control plane."""
 
+import asyncio
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Collection
@@ -35,6 +36,8 @@ class DataPlaneSettings(Struct, frozen=True, kw_only=True):
     """Time after which a backend that no client uses is closed."""
     stall_timeout_s: _Seconds = 15
     """Maximum time for which a client may stall during its login, or within a message."""
+    max_standby_lag_s: _Seconds = 5
+    """A read-only client's transaction sees every commit from before this long ago."""
     drain_timeout_s: _Seconds = 86_400
     """Maximum time for which a process that a restart has replaced keeps its clients."""
 
@@ -95,6 +98,30 @@ class TenantTarget:
     pool_mode: PoolMode
     lease: LeaseState
     quota: ConnectionQuota
+    is_standby: bool = False
+
+
+class StandbyAccess(LeaseState, Protocol):
+    """The right to read one copy on a standby. It is also the lease of the standbys' targets."""
+
+    primary: TenantTarget
+    is_closed: bool
+    first_reply: asyncio.Event
+
+    def get_target(self) -> TenantTarget | None:
+        """Return the standby on which a transaction may start now, if any."""
+
+    def report_failure(self, target: TenantTarget) -> None: ...
+
+
+class StandbyReaders(Protocol):
+    """One tenant's read-only clients. An access is renewed while either method returns True."""
+
+    max_lag_seconds: float
+
+    def is_current(self, access: StandbyAccess) -> bool: ...
+
+    def has_open_transaction(self, access: StandbyAccess) -> bool: ...
 
 
 @dataclass(frozen=True)
@@ -136,6 +163,10 @@ class ControlPlane(Protocol):
     def report_stale(self, target: TenantTarget) -> None:
         """Record that a backend of `target` has failed. A `resolve_target` call follows."""
 
+    def open_standby_access(
+        self, primary: TenantTarget, readers: StandbyReaders
+    ) -> StandbyAccess: ...
+
     async def fetch_admission(
         self, target: TenantTarget, role: str, client_address: str, uses_tls: bool
     ) -> Admission: ...
@@ -143,7 +174,7 @@ class ControlPlane(Protocol):
     async def confirm_cancellation(
         self, target: TenantTarget, backend_pid: int, is_signalled: bool
     ) -> None:
-        """Send `ConfirmCancellation`, unless the server has no standbys."""
+        """Send `ConfirmCancellation`, unless `target` is a standby or has none."""
 
     async def wait_for_quorum(self, target: TenantTarget) -> None:
         """Return after a lease renewal that started after this call, or without standbys."""

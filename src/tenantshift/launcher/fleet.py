@@ -135,6 +135,9 @@ class GatewayConfig(Section, frozen=True, kw_only=True):
     stall_timeout_s: Annotated[
         Seconds, describe_key("Maximum stall of a client during its login, or within a message.")
     ] = _GATEWAY_LIMITS.stall_timeout_s
+    max_standby_lag_s: Annotated[
+        float, Meta(ge=2), describe_key("`read_only_url` uses no standby that is further behind.")
+    ] = _GATEWAY_LIMITS.max_standby_lag_s
     drain_timeout_s: Annotated[
         Seconds, describe_key("After `restart`, the former process keeps its clients this long.")
     ] = _GATEWAY_LIMITS.drain_timeout_s

@@ -274,5 +274,6 @@ class Agent:
                 self._tenantless_position = self._election.known_position
             self._service.stop_primary()
             self._primary.driver.server.close()
+            self._primary.standby_reads.close()
             self._primary = None
             self._control_plane.report_change()

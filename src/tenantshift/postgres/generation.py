@@ -40,6 +40,7 @@ from tenantshift.postgres.routing.cancellation import CancellationConfirmer
 from tenantshift.postgres.routing.connection_budget import ConnectionBudget
 from tenantshift.postgres.routing.directory import Directory
 from tenantshift.postgres.routing.gateway_requests import GatewayRequests
+from tenantshift.postgres.routing.standby_reads import StandbyReadService
 from tenantshift.postgres.schema.analysis import SchemaCache
 from tenantshift.postgres.schema.relation_oids import FormerOidMonitor
 from tenantshift.postgres.sql.hosts import PrimaryHost
@@ -115,6 +116,7 @@ class AgentPrimary:
         self.connections = ConnectionBudget(
             context.settings.server, driver.server, context.gateways, service.problems
         )
+        self.standby_reads = StandbyReadService(driver, self.directory, host)
         self.cancellations = CancellationConfirmer(driver.server)
         self.preflight = Preflight(driver, self._pool_modes)
         self.roles = RoleCommands(driver.server, driver.ledger, driver.names)
@@ -215,6 +217,7 @@ class AgentPrimary:
             ),
             PeriodicTask("reading pg_hba.conf", 1, self.gateway_requests.rules.refresh_rules),
             PeriodicTask("reclaiming gateways' quotas", 0.5, self.connections.reclaim_quotas),
+            *self.standby_reads.list_tasks(),
             PeriodicTask("measuring databases", 1, driver.refresh_usage),
             PeriodicTask("maintaining roles", 1, driver.lifecycle.roles.run_maintenance),
             PeriodicTask("installing plpgsql", 1, partial(install_plpgsql, server)),
@@ -290,6 +293,7 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     gateways.ConfirmListeners: lambda primary: primary.directory.listeners.confirm_listeners,
     gateways.WatchCopies: lambda primary: primary.gateway_requests.watch_copies,
     gateways.RenewQuota: lambda primary: primary.connections.renew_quota,
+    gateways.RenewStandbyReads: lambda primary: primary.standby_reads.renew_reads,
     gateways.FindActiveEpoch: lambda primary: primary.gateway_requests.find_active_epoch,
     gateways.GetLoginFacts: lambda primary: primary.gateway_requests.get_login_facts,
     gateways.SetPoolMode: lambda primary: primary.directory.set_pool_mode,

@@ -285,6 +285,7 @@ class TenantView(View, frozen=True, kw_only=True):
     move_id: str | None = None
     connection_url: str | None = None
     replication_url: str | None = None
+    read_only_url: str | None = None
     pool_mode: str | None = None
     single_host_urls: list[str] = []  # one per gateway, for drivers that accept only one host
     copies: list[LiveCopyView] = []

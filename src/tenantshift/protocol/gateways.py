@@ -18,6 +18,8 @@ POOL_MODE_SETTING = "tenantshift.pool_mode"
 """A setting of the tenant's database, so moves, standbys and backups carry it."""
 END_LOCK_HOLDERS_SETTING = "tenantshift.end_lock_holders"
 """If this setting of the database is `on`, a cutover ends the sessions that hold advisory locks."""
+READ_ONLY_SUFFIX = ".ro"
+"""Follows the tenant's name in the database of its `read_only_url`."""
 WATCH_INTERVAL_SECONDS = 0.5
 """Time between two `WatchCopies` requests of a gateway to an agent."""
 SUBSCRIPTION_SECONDS = 2.0
@@ -133,6 +135,26 @@ class RenewQuota(ServerRequest[QuotaGrant], frozen=True):
     reserved_count: int  # of its current grant
     usage: BackendUsage
     pids: list[int]  # of its backends
+
+
+class StandbyState(Struct, frozen=True):
+    host: str
+    port: int
+    start_time: int
+    lag_seconds: float = 0.0  # It has every commit from before this long ago.
+
+
+class StandbyReads(Struct, frozen=True):
+    standbys: list[StandbyState]
+    granted_copies: list[CopyId]  # No cutover begins for `duration_seconds` from the request.
+    draining_copies: list[CopyId]  # those of them whose new transactions must use the primary
+    duration_seconds: float
+
+
+class RenewStandbyReads(ServerRequest[StandbyReads], frozen=True):
+    start_time: int  # of the primary
+    copies: list[CopyId]
+    busy_copies: list[CopyId]  # those of them with an open transaction on a standby
 
 
 class ListQuotaHolders(Request[list[int]], frozen=True):

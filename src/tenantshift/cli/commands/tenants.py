@@ -96,6 +96,7 @@ def _print_tenant(session: CommandSession, tenant: admin.TenantView) -> None:
         "Pool mode": tenant.pool_mode,
         "Connection URL": tenant.connection_url,
         "Replication URL": tenant.replication_url,
+        "Read-only URL": tenant.read_only_url,
         "Single-host URLs": " ".join(urls) if len(urls := tenant.single_host_urls) > 1 else None,
     }
     copies = (

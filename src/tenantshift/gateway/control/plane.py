@@ -12,8 +12,16 @@ from tenantshift.gateway.control.login_probe import probe_login
 from tenantshift.gateway.control.quotas import PROCESS_ID
 from tenantshift.gateway.control.reachability import is_socket_directory
 from tenantshift.gateway.control.server_watch import ServerWatch, WatchContext, WatchedPrimary
+from tenantshift.gateway.control.standby_leases import StandbyLease
 from tenantshift.gateway.control.tenant_route import RouteContext, TenantRoute
-from tenantshift.gateway.interface import Admission, DataPlane, TenantTarget, TlsContexts
+from tenantshift.gateway.interface import (
+    Admission,
+    DataPlane,
+    StandbyAccess,
+    StandbyReaders,
+    TenantTarget,
+    TlsContexts,
+)
 from tenantshift.gateway.sweeps import visit_gradually
 from tenantshift.protocol import gateways
 from tenantshift.protocol.cancellation import CANCELLATION_TIMEOUT_SECONDS, ConfirmCancellation
@@ -106,6 +114,14 @@ class GatewayControl:
         if (route := self.routes.get(target.tenant)) and route.target == target:
             route.report_stale()
 
+    def open_standby_access(self, primary: TenantTarget, readers: StandbyReaders) -> StandbyAccess:
+        try:
+            return self._get_primary(primary)[1].standby_leases.open_lease(primary, readers)
+        except UnavailableError:  # The tenant is about to get another target.
+            lease = StandbyLease(primary, readers)
+            lease.close()
+            return lease
+
     async def fetch_admission(
         self, target: TenantTarget, role: str, client_address: str, uses_tls: bool
     ) -> Admission:
@@ -115,6 +131,8 @@ class GatewayControl:
     async def confirm_cancellation(
         self, target: TenantTarget, backend_pid: int, is_signalled: bool
     ) -> None:
+        if target.is_standby:
+            return
         watch, primary = self._get_primary(target)
         if primary.state.timeline:
             endpoint, state = watch.get_endpoint(), primary.state
@@ -133,7 +151,8 @@ class GatewayControl:
             )
 
     async def wait_for_quorum(self, target: TenantTarget) -> None:
-        await self._get_primary(target)[1].lease.wait_for_commit()
+        if not target.is_standby:
+            await self._get_primary(target)[1].lease.wait_for_commit()
 
     def _get_route(self, target: TenantTarget) -> TenantRoute:
         if (route := self.routes.get(target.tenant)) is None:

@@ -13,6 +13,7 @@ from tenantshift.gateway.control.leases import PrimaryLease
 from tenantshift.gateway.control.quotas import PROCESS_ID, QuotaRenewer
 from tenantshift.gateway.control.reachability import RETRY_INTERVAL_SECONDS, ReachabilityProbe
 from tenantshift.gateway.control.server_directory import ServerDirectory
+from tenantshift.gateway.control.standby_leases import StandbyLeases
 from tenantshift.protocol.errors import (
     NotPrimaryError,
     TenantshiftError,
@@ -80,19 +81,22 @@ class WatchedPrimary:
     def __init__(self, context: WatchContext, watch: "ServerWatch", state: PrimaryIdentity) -> None:
         self.state, get_endpoint = state, watch.get_endpoint
         self.quotas = QuotaRenewer(context.gateway, state, get_endpoint, watch.call_agent)
+        self.standby_leases = StandbyLeases(state.start_time, get_endpoint, watch.call_agent)
         self.lease = PrimaryLease(
             context.network, get_endpoint, context.get_lease_parameters, state
         )
         self.probe = ReachabilityProbe(get_endpoint().name, state.host, state.port)
         name = f"probing {state.host}:{state.port}"
         probing = PeriodicTask(name, RETRY_INTERVAL_SECONDS, self.probe.probe_if_due)
-        tasks = [probing, self.quotas.build_task(), *self.lease.list_tasks()]
+        tasks = [probing, self.quotas.build_task(), self.standby_leases.build_task()]
+        tasks += self.lease.list_tasks()
         self._task = asyncio.create_task(run_periodic_tasks(context.supervisor, tasks))
 
     def close(self) -> None:
         self._task.cancel()
         self.lease.close()
         self.quotas.close()
+        self.standby_leases.close()
 
     def is_described_by(self, new: PrimaryIdentity) -> bool:
         """Return whether `new` differs at most in its agent, or in having a standby."""

@@ -4,6 +4,7 @@ Only logins and the gateway's own statements are repeated here, never a client's
 """
 
 import asyncio
+import contextlib
 from typing import TYPE_CHECKING
 
 from tenantshift.gateway.data.backend import Backend
@@ -111,6 +112,8 @@ async def acquire_backend(session: "Session") -> tuple[Pool, Backend]:
             if target.lease.expiry < get_boot_time():
                 await _wait_for_lease(target)
             await tenant.renew_admission(session.login, target)
+            if session.standby_reads and (result := await _check_out_standby(session, target)):
+                return result
             if result := await _check_out_backend(session, target):
                 return result
         except TenantshiftError as error:
@@ -123,6 +126,19 @@ async def acquire_backend(session: "Session") -> tuple[Pool, Backend]:
                 session.context.control.report_stale(target)
         await backoff.wait_after(failure)
         target = None
+
+
+async def _check_out_standby(
+    session: "Session", primary: TenantTarget
+) -> tuple[Pool, Backend] | None:
+    """Return None if the client should use `primary`."""
+    reads = session.tenant.standby_reads
+    while (target := await reads.choose_target(primary)).is_standby:
+        with contextlib.suppress(BackendError, OSError):
+            if result := await _check_out_backend(session, target):
+                return result
+        reads.report_failure(target)
+    return None
 
 
 async def _wait_for_lease(target: TenantTarget) -> None:

@@ -13,6 +13,8 @@ from tenantshift.protocol.gateways import format_release_setting
 from tenantshift.protocol.postgres import START_TIME_EXPRESSION, DatabaseLocation
 
 CONNECT_TIMEOUT_SECONDS = 15.0
+STANDBY_TIMEOUT_SECONDS = 3.0
+"""A read-only client then uses the primary."""
 SERVER_USER_TIMEOUT_SECONDS = 30
 """Keepalives do not cover unacknowledged data, which Linux would retransmit for 15 minutes."""
 
@@ -62,8 +64,11 @@ def _format_login_check(target: TenantTarget, role_oid: int) -> bytes:
         conditions.append(f"{START_TIME_EXPRESSION} = {location.start_time:d}")
     if location.database_oid:
         conditions.append(f"{_DATABASE_OID} = '{location.database_oid:d}'")
+    if target.is_standby:
+        conditions.append("pg_is_in_recovery()")
     return (
-        "BEGIN READ WRITE; SET LOCAL search_path = pg_catalog, pg_temp; "
+        f"BEGIN READ {'ONLY' if target.is_standby else 'WRITE'}; "
+        "SET LOCAL search_path = pg_catalog, pg_temp; "
         f"SELECT {' AND '.join(conditions)}; COMMIT"
     ).encode()
 
@@ -77,7 +82,8 @@ async def connect_backend(
 ) -> None:
     target = backend.target
     names = {b"user": secret.role.encode(), b"database": target.location.database.encode()}
-    async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+    timeout_seconds = STANDBY_TIMEOUT_SECONDS if target.is_standby else CONNECT_TIMEOUT_SECONDS
+    async with asyncio.timeout(timeout_seconds):
         await connect_socket(backend, target.location, tls)
         backend.send_bytes(build_startup_packet({**_DEFAULT_PARAMETERS, **parameters, **names}))
         await authenticate_to_server(backend, secret)

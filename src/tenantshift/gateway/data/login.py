@@ -2,7 +2,7 @@
 
 import ssl
 from collections.abc import Hashable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tenantshift.gateway.data.authentication import Secret
 from tenantshift.gateway.data.connection import Connection
@@ -20,6 +20,7 @@ from tenantshift.gateway.data.messages import (
     parse_startup_parameters,
 )
 from tenantshift.gateway.interface import Admission
+from tenantshift.protocol.gateways import READ_ONLY_SUFFIX
 
 _FALSE_VALUES = (b"false", b"off", b"no", b"0")
 
@@ -35,6 +36,7 @@ class Startup:
     parameters: dict[bytes, bytes]
     """The other settings, for the startup packet of each backend."""
     is_replication: bool = False
+    is_read_only: bool = field(default=False, kw_only=True)
 
 
 @dataclass
@@ -89,11 +91,15 @@ async def read_startup(
         raise FatalError(SqlState.FEATURE_NOT_SUPPORTED, message)
     role = _decode_name(parameters.pop(b"user", b""), "user")
     tenant = _decode_name(parameters.pop(b"database", b"") or role.encode(), "database")
+    if is_read_only := tenant.endswith(READ_ONLY_SUFFIX):
+        tenant = tenant.removesuffix(READ_ONLY_SUFFIX)
+        parameters[b"default_transaction_read_only"] = b"on"
     if (peer := client.transport.get_extra_info("peername")) is None:
         raise ConnectionResetError("the client has closed the connection")
     application_name = parameters.pop(b"application_name", None)
     return Startup(
         tenant, role, peer[0], uses_tls, application_name, parameters, replication == b"database"
+        tenant, role, peer[0], uses_tls, application_name, parameters, is_read_only=is_read_only
     )
 
 

@@ -83,7 +83,7 @@ class ServerBudget:
         )
 
     def list_pids(self) -> list[int]:
-        return [backend.pid for backend in self.backends]
+        return [backend.pid for backend in self.backends if not backend.target.is_standby]
 
     def serve_waiters(self) -> None:
         """Close the backends beyond the quota, and grant as many requests as the limits allow."""

@@ -206,6 +206,8 @@ class Proxy:
         self._sessions_by_key.pop(session.cancel_key, None)
         if hasattr(session, "tenant"):
             session.tenant.sessions.remove(session)
+            if session.standby_reads:
+                session.standby_reads.sessions.remove(session)
             if session.tenant.throttle:
                 session.tenant.throttle.forget_session(session)
 
@@ -260,6 +262,9 @@ class Proxy:
             raise convert_error(startup.tenant, TenantNotFoundError(startup.tenant))
         session.tenant = tenant = self._get_tenant(startup.tenant)
         tenant.sessions.add(session)  # From now on, the tenant's state follows `set_target`.
+        if startup.is_read_only:
+            session.standby_reads = tenant.standby_reads
+            tenant.standby_reads.sessions.add(session)
         admission, generation = await fetch_first_admission(session, startup)
         rejection = admission.rejection
         if rejection is None or rejection.sqlstate != SqlState.INVALID_AUTHORIZATION:

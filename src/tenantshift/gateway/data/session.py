@@ -38,6 +38,7 @@ from tenantshift.gateway.data.parameters import SessionParameters
 from tenantshift.gateway.data.pools import Pool
 from tenantshift.gateway.data.relation_oids import RelationOids
 from tenantshift.gateway.data.session_state import SessionState
+from tenantshift.gateway.data.standby_reads import StandbyReads
 from tenantshift.gateway.data.statements import MAX_STATEMENT_BYTES, StatementRegistry
 from tenantshift.gateway.data.tenant import Tenant
 from tenantshift.gateway.data.transfer import (
@@ -95,6 +96,7 @@ class Session(Connection):
         """The state that kept the session on its backend at the latest probe."""
         self._probed_at = (-1, False)  # its `sent_batch_count`, and whether it was for a move
         self.prepared_at = 0.0  # of a `PREPARE TRANSACTION` that no statement has followed
+        self.standby_reads: StandbyReads | None = None  # for a client of `read_only_url`
         self.transaction_started_at = 0.0
         self.is_admitted = False  # to one transaction during a pause
         self.held_since: float | None = None
@@ -507,7 +509,9 @@ class Session(Connection):
         if backend.is_copy_in or backend.is_count_uncertain or backend.is_answered():
             return True
         # The unanswered batches decide whether a COPY or a transaction is in progress.
-        return kind not in _COPY_KINDS and not self.tenant.is_paused
+        reads = self.standby_reads
+        is_outdated = reads and backend.target.is_standby and reads.is_misplaced(backend)
+        return kind not in _COPY_KINDS and not (self.tenant.is_paused or is_outdated)
 
     def _start_transaction(self, backend: Backend | None) -> bool:
         tenant = self.tenant
@@ -523,6 +527,9 @@ class Session(Connection):
             backend = self.last_backend
             if self.task or not (backend and backend.is_pooled and backend.owner is self):
                 backend = None
+        reads = self.standby_reads
+        if reads and backend and reads.is_misplaced(backend) and self._leave_instance(backend):
+            return False
         self.transaction_started_at = now = get_boot_time()
         if backend is None or backend.target.lease.expiry < now:
             self._hold_transaction(is_waiting=True)
@@ -534,6 +541,25 @@ class Session(Connection):
         if self.prologue:
             prologue, self.prologue = self.prologue, []
             self._start_exchange(lambda backend: repeat_prologue(backend, prologue))
+            return False
+        return True
+
+    def _leave_instance(self, backend: Backend) -> bool:
+        """Hold the next transaction for another instance. Return False if it may use `backend`."""
+        if self.backend and not self.is_pinned:
+            self._release_idle_backend(backend)
+        if not (self.backend or self.exchange):
+            self._hold_transaction(is_waiting=True)
+        elif self.exchange:
+            self._hold_transaction(is_waiting=False)
+        elif self.is_reclaimable() and (backend.target.is_standby or not self.obstacle):
+            self.release_backend()
+            self._hold_transaction(is_waiting=False)
+        elif backend.target.is_standby:
+            reason = self.obstacle or "its state"
+            message = f"the standby is no longer usable, and the session cannot follow: {reason}"
+            raise FatalError(SqlState.ADMIN_SHUTDOWN, f"{message}; reconnect")
+        else:
             return False
         return True
 

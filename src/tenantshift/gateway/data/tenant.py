@@ -2,7 +2,7 @@
 
 import asyncio
 import re
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Hashable, Iterator
 from typing import TYPE_CHECKING
 
 from tenantshift.concurrency.tasks import discard_future
@@ -16,6 +16,7 @@ from tenantshift.gateway.data.login import Login
 from tenantshift.gateway.data.pools import Pool
 from tenantshift.gateway.data.reports import ReportHold
 from tenantshift.gateway.data.session_state import TRANSIENT_OBJECT_SECONDS
+from tenantshift.gateway.data.standby_reads import StandbyReads
 from tenantshift.gateway.data.throttle import WriteThrottle
 from tenantshift.gateway.interface import Admission, TenantTarget, get_boot_time
 from tenantshift.protocol.gateways import PoolMode, PrepareSessions, ThrottleWrites
@@ -60,7 +61,8 @@ class Tenant:
         self.generation = 0
         """Increases whenever the backends are closed because of another copy or primary."""
         self.sessions: set[Session] = set()
-        self.pools: dict[str, Pool] = {}  # by role
+        self.pools: dict[Hashable, Pool] = {}  # by role, or by role and standby
+        self.standby_reads = StandbyReads(context)
         self.code = DatabaseCode()
         self.listeners = Listeners()
         self.reports: ReportHold | None = None
@@ -93,9 +95,10 @@ class Tenant:
         limit = min(settings.pool_size, login.admission.connection_limit or settings.pool_size)
         if is_session_mode:  # The server refuses a session beyond its limit.
             limit = settings.session_pool_size
-        if (pool := self.pools.get(login.secret.role)) is None:
-            budget = self._context.get_budget(target)
-            pool = self.pools[login.secret.role] = Pool(budget, self.target or target, limit)
+        key = (login.secret.role, target) if target.is_standby else login.secret.role
+        if (pool := self.pools.get(key)) is None:
+            target = target if target.is_standby else self.target or target
+            pool = self.pools[key] = Pool(self._context.get_budget(target), target, limit)
         pool.max_backend_count = limit
         return pool
 
@@ -129,9 +132,10 @@ class Tenant:
         old, self.target = self.target, target
         if old and target and _is_same_primary(old.location, target.location):
             for pool in self.pools.values():
-                pool.target = target
-                for backend in pool.backends:
-                    backend.target = target
+                if not pool.target.is_standby:
+                    pool.target = target
+                    for backend in pool.backends:
+                        backend.target = target
             return
         self.generation += 1
         self._admissions = {}

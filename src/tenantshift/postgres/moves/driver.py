@@ -211,6 +211,14 @@ class PostgresDriver:
         except TimeoutError:
             raise UnavailableError(f"copy {copy} is frozen for its cutover") from None
 
+    def is_open(self, copy: CopyId) -> bool:
+        """Return whether `copy` is active, and no cutover has begun or may have committed."""
+        try:
+            self.unknown_handoffs.held.check_tenant(copy.tenant)
+        except UnavailableError:
+            return False
+        return self.ledger.state.get_role(copy) is CopyRole.ACTIVE and copy not in self._cutovers
+
     def is_renaming(self, copy: CopyId) -> bool:
         """Whether PostgreSQL may have committed a name that the ledger has not applied yet."""
         return self.committer.lock.locked() and bool(self._rename and self._rename.copy == copy)

@@ -6,6 +6,7 @@ import math
 from dataclasses import dataclass, field
 
 from tenantshift.concurrency.tasks import gather_all
+from tenantshift.postgres.state.standby_grants import StandbyGrants
 from tenantshift.protocol.errors import (
     FailureCause,
     MoveWaitingError,
@@ -64,6 +65,7 @@ class GatewayClient:
         self._orchestrators = orchestrators
         self._get_time = asyncio.get_running_loop().time
         self._records: dict[GatewayAddress, _GatewayRecord] = {}
+        self.standby_grants = StandbyGrants()
         self._waiting_since: dict[CopyId, float] = {}  # by the target's copy
         self._throttles: dict[str, tuple[float, float]] = {}  # by tenant: slowdown and expiry
 

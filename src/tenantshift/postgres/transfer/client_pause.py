@@ -76,6 +76,7 @@ class ClientPause:
 
     async def wait_for_clients(self, own_pids: Sequence[int]) -> None:
         """Raise `MoveWaitingError` if a pause would stop the tenant's other clients in vain."""
+        await self._gateways.standby_grants.drain_readers(self._move)
         await self._check_locks_are_brief()
         await self._wait_for_reports(own_pids)
         await self._check_transactions(own_pids)
@@ -155,6 +156,7 @@ class ClientPause:
         the cutover has ended.
         """
         copy, locks, grace_seconds = self._move.source_copy, self._locks, self._grace_seconds
+        self._gateways.standby_grants.check_no_grant(copy)
         deadline = self._get_time() + grace_seconds
         addresses = self._gateways.list_serving_gateways(copy)
         admitted_pids: list[int] = []
