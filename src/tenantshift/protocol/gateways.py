@@ -137,21 +137,21 @@ class RenewQuota(ServerRequest[QuotaGrant], frozen=True):
     pids: list[int]  # of its backends
 
 
-class StandbyState(Struct, frozen=True):
+class StandbyLag(Struct, frozen=True):
     host: str
     port: int
     start_time: int
     lag_seconds: float = 0.0  # It has every commit from before this long ago.
 
 
-class StandbyReads(Struct, frozen=True):
-    standbys: list[StandbyState]
+class StandbyReadsReply(Struct, frozen=True):
+    standbys: list[StandbyLag]
     granted_copies: list[CopyId]  # No cutover begins for `duration_seconds` from the request.
     draining_copies: list[CopyId]  # those of them whose new transactions must use the primary
     duration_seconds: float
 
 
-class RenewStandbyReads(ServerRequest[StandbyReads], frozen=True):
+class RenewStandbyReads(ServerRequest[StandbyReadsReply], frozen=True):
     start_time: int  # of the primary
     copies: list[CopyId]
     busy_copies: list[CopyId]  # those of them with an open transaction on a standby

@@ -12,7 +12,7 @@ from tenantshift.concurrency.periodic import PeriodicTask
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.gateway.interface import StandbyReaders, TenantTarget, get_boot_time
 from tenantshift.protocol.errors import TenantshiftError, UnavailableError
-from tenantshift.protocol.gateways import RenewStandbyReads, StandbyReads, StandbyState
+from tenantshift.protocol.gateways import RenewStandbyReads, StandbyLag, StandbyReadsReply
 from tenantshift.protocol.types import CopyId, ServerEndpoint
 
 RENEWAL_INTERVAL_SECONDS = 0.4
@@ -59,7 +59,7 @@ class StandbyLease:
         address = target.location.host, target.location.port
         self._avoided_until[address], self._fresh_until = get_boot_time() + FAILURE_SECONDS, 0.0
 
-    def apply_reply(self, reply: StandbyReads, is_granted: bool, start_time: float) -> None:
+    def apply_reply(self, reply: StandbyReadsReply, is_granted: bool, start_time: float) -> None:
         """`start_time` is that of the request, so every duration counts from before the reply."""
         was_fresh, self._fresh_until = self._fresh_until > start_time, 0.0
         if is_granted:
@@ -75,7 +75,7 @@ class StandbyLease:
                 )
                 self._target = replace(self.primary, location=location, lease=self, is_standby=True)
 
-    def _choose_standby(self, standbys: list[StandbyState], was_fresh: bool) -> StandbyState | None:
+    def _choose_standby(self, standbys: list[StandbyLag], was_fresh: bool) -> StandbyLag | None:
         now, max_lag_seconds, candidates = get_boot_time(), self.readers.max_lag_seconds, []
         for item in standbys:
             if self._avoided_until.get((item.host, item.port), -math.inf) < now:
@@ -94,7 +94,7 @@ class StandbyLeases:
         self,
         start_time: int,
         get_endpoint: Callable[[], ServerEndpoint],
-        call_agent: Callable[[RenewStandbyReads, float], Awaitable[StandbyReads]],
+        call_agent: Callable[[RenewStandbyReads, float], Awaitable[StandbyReadsReply]],
     ) -> None:
         self._start_time = start_time
         self._get_endpoint = get_endpoint

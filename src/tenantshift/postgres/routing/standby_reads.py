@@ -15,7 +15,7 @@ from tenantshift.postgres.sql.hosts import PrimaryHost, close_after_timeout
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.state.standby_grants import GRANT_SECONDS
 from tenantshift.protocol.errors import TenantshiftError, UnavailableError
-from tenantshift.protocol.gateways import RenewStandbyReads, StandbyReads, StandbyState
+from tenantshift.protocol.gateways import RenewStandbyReads, StandbyLag, StandbyReadsReply
 from tenantshift.protocol.postgres import START_TIME_EXPRESSION
 
 SAMPLE_INTERVAL_SECONDS = 0.25
@@ -45,7 +45,7 @@ class StandbyReadService:
         self._samples = deque[tuple[float, int]](maxlen=MAX_SAMPLE_COUNT)
         """Each is a time, and a WAL position that the primary had reached after it."""
         self._sessions: dict[str, SqlSession] = {}  # by address
-        self._standbys: dict[str, tuple[StandbyState, float]] = {}
+        self._standbys: dict[str, tuple[StandbyLag, float]] = {}
         """By address: the state, and the time before which it has every commit."""
         if host.other_hosts:
             self._grants.assume_earlier_grants()
@@ -67,7 +67,7 @@ class StandbyReadService:
             self._sessions.popitem()[1].close()
         self._standbys.clear()
 
-    async def renew_reads(self, request: RenewStandbyReads) -> StandbyReads:
+    async def renew_reads(self, request: RenewStandbyReads) -> StandbyReadsReply:
         server, self._requested_at = self._driver.server, self._get_time()
         if request.start_time != server.start_time:
             raise UnavailableError(f"the primary with start_time={request.start_time} has ended")
@@ -79,7 +79,7 @@ class StandbyReadService:
             and self._driver.is_open(copy)
             and grants.grant_reads(copy, copy in busy_copies)
         ]
-        return StandbyReads(
+        return StandbyReadsReply(
             [replace(state, lag_seconds=now - time) for state, time in self._standbys.values()],
             granted,
             [copy for copy in granted if grants.is_draining(copy)],
@@ -107,5 +107,5 @@ class StandbyReadService:
         for position, start_time in rows:
             times = (time for time, sampled in reversed(self._samples) if sampled <= position)
             host, _, port = address.rpartition(":")
-            state = StandbyState(host, int(port), start_time)
+            state = StandbyLag(host, int(port), start_time)
             self._standbys[address] = state, next(times, -math.inf)
