@@ -2,7 +2,7 @@
 
 import ssl
 from collections.abc import Hashable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from tenantshift.gateway.data.authentication import Secret
 from tenantshift.gateway.data.connection import Connection
@@ -36,7 +36,7 @@ class Startup:
     parameters: dict[bytes, bytes]
     """The other settings, for the startup packet of each backend."""
     is_replication: bool = False
-    is_read_only: bool = field(default=False, kw_only=True)
+    is_read_only: bool = False
 
 
 @dataclass
@@ -91,15 +91,21 @@ async def read_startup(
         raise FatalError(SqlState.FEATURE_NOT_SUPPORTED, message)
     role = _decode_name(parameters.pop(b"user", b""), "user")
     tenant = _decode_name(parameters.pop(b"database", b"") or role.encode(), "database")
-    if is_read_only := tenant.endswith(READ_ONLY_SUFFIX):
+    if is_read_only := tenant.endswith(READ_ONLY_SUFFIX) and replication != b"database":
         tenant = tenant.removesuffix(READ_ONLY_SUFFIX)
         parameters[b"default_transaction_read_only"] = b"on"
     if (peer := client.transport.get_extra_info("peername")) is None:
         raise ConnectionResetError("the client has closed the connection")
     application_name = parameters.pop(b"application_name", None)
     return Startup(
-        tenant, role, peer[0], uses_tls, application_name, parameters, replication == b"database"
-        tenant, role, peer[0], uses_tls, application_name, parameters, is_read_only=is_read_only
+        tenant,
+        role,
+        peer[0],
+        uses_tls,
+        application_name,
+        parameters,
+        replication == b"database",
+        is_read_only,
     )
 
 

@@ -96,10 +96,7 @@ async def add_connection_urls(core: OrchestratorCore, views: list[TenantView]) -
             urls[tenant] = {
                 "connection_url": url,
                 "replication_url": f"{url}?replication=database",
-                "connection_url": postgres.format_connection_url(details.owner, addresses, tenant),
-                "read_only_url": postgres.format_connection_url(
-                    details.owner, addresses, tenant + READ_ONLY_SUFFIX
-                ),
+                "read_only_url": url + READ_ONLY_SUFFIX,
                 "pool_mode": details.pool_mode,
                 "single_host_urls": [
                     postgres.format_connection_url(details.owner, [address], tenant)
