@@ -47,6 +47,11 @@ HANDOFF = records.HandoffCommitted(MOVE, lsn=7)
 FENCE = records.CopyFenced(MOVE)
 ABORT = records.ExportAborted(MOVE, "cancelled")
 SEAL = records.SealSet(sealed=True, revision=5)
+NEXT_RUN = replace(MOVE, run_number=1)
+STAGE = records.ImportStaged(MOVE.target_copy, 0)
+RESUME = records.ImportResumed(NEXT_RUN)
+STAGE_EXPORT = records.ExportStaged(MOVE)
+REVOKE = records.PrepareRevoked(MOVE.target_copy, source_generation=2)
 
 
 def build_creation(copy_id):
@@ -80,6 +85,33 @@ REFUSALS = {
     "prepare of a deposed primary": (
         (IMPORT, replace(PREPARE, source_generation=2)),
         replace(PREPARE, lsn=8, source_generation=1),
+    ),
+    "activation after a revocation": ((IMPORT, PREPARE, REVOKE), ACTIVATE),
+    "delayed prepare after a revocation": ((IMPORT, REVOKE), PREPARE),
+    "delayed revocation": ((IMPORT, REVOKE, replace(PREPARE, source_generation=2)), REVOKE),
+    "activation of a staged import": ((IMPORT, PREPARE, STAGE), ACTIVATE),
+    "prepare of a staged import": ((IMPORT, STAGE), PREPARE),
+    "prepare of an earlier run": ((IMPORT, STAGE, RESUME), PREPARE),
+    "staging of an earlier run": ((IMPORT, STAGE, RESUME), STAGE),
+    "resumption above the inbound limit": (
+        (IMPORT, STAGE, records.ImportStarted(OTHER_MOVE)),
+        RESUME,
+    ),
+    "seal with a staged import": ((IMPORT, STAGE), SEAL),
+    "handoff of a staged export": ((*EXPORT, STAGE_EXPORT), HANDOFF),
+    "handoff of an earlier run": (
+        (*EXPORT, STAGE_EXPORT, records.ExportStarted(NEXT_RUN)),
+        HANDOFF,
+    ),
+    "resumption after abort": ((*EXPORT, STAGE_EXPORT, ABORT), records.ExportStarted(NEXT_RUN)),
+    "resumption above the outbound limit": (
+        (
+            *EXPORT,
+            STAGE_EXPORT,
+            *build_creation(OTHER_MOVE.source_copy),
+            records.ExportStarted(OTHER_MOVE),
+        ),
+        records.ExportStarted(NEXT_RUN),
     ),
     "handoff of a fenced copy": ((*EXPORT, FENCE), HANDOFF),
     "drop of a fenced copy": ((*EXPORT, FENCE), records.RetiredCopyDropped(MOVE.source_copy)),

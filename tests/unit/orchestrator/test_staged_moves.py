@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tenantshift.catalog.admission import AdmissionError, Constraint, MoveRequest
 from tenantshift.catalog.keys import CAPACITIES
 from tenantshift.handoff import records
+from tenantshift.orchestrator.consistency.live_copy import revoke_import
 from tenantshift.orchestrator.core.windows import write_region_windows
 from tenantshift.orchestrator.recovery import lost_server
 from tenantshift.orchestrator.workflows.moves import resume_move, start_move
@@ -160,6 +161,8 @@ async def test_idle_staged_moves_cause_no_requests_and_do_not_enlarge_the_capaci
             lambda c, s=server: c.catalog.read_record(CAPACITIES[s])
         )
         assert len(CAPACITIES.encode(capacity)) < 300
+    await asyncio.sleep(300)
+    await region.wait_for("region_admin.get_region", problems=[])
 
 
 @pytest.mark.parametrize("victim", ["orchestrator", "db-0", "db-1", "catalog"])
@@ -439,3 +442,11 @@ async def test_old_disk_keeps_no_slot_of_a_staged_move(region, server):
     await region.fleet.wait_until_passing(lambda: resume_staged_move(region, move))
     await region.wait_until_consistent()
     await region.check_value()
+
+
+@simulate
+async def test_import_that_its_source_has_revoked_is_not_blamed_on_the_target(region):
+    move = await region.kill_during_move("server.after_export_started", "db-0")
+    await region.call_with_core(revoke_import, move)
+    view = await region.wait_for_move(move, "aborted")
+    assert (view.failure_cause, "revoked" in view.error) == (None, True)
