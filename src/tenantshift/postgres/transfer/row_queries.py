@@ -134,6 +134,11 @@ def build_page_condition(pages: range) -> str:
     return f"t.ctid >= '({pages.start},0)'::tid AND t.ctid < '({pages.stop},0)'::tid"
 
 
+def build_range_condition(table: SqlTable, pages: range) -> str:
+    """For the source, where a rewrite would move rows across the boundaries of the ranges."""
+    return f"{build_page_condition(pages)} AND {build_file_condition(table)}"
+
+
 def build_position_scan(source: str, pages: range) -> str:
     """Return a query for the binary `ctid` of every row in `pages`, concatenated in scan order."""
     return (

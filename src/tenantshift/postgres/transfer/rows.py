@@ -21,6 +21,7 @@ from tenantshift.postgres.transfer.messages import (
     LoadRows,
     VerifyTable,
 )
+from tenantshift.postgres.transfer.range_reads import is_read_in_ranges, read_in_ranges
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.sender import BATCH_BYTES, MAX_EARLY_BYTES, StepSender
 from tenantshift.postgres.transfer.server_hashes import hash_source_tables, is_large_table
@@ -89,7 +90,8 @@ class RowCopier:
         for group in sorted(_group_by_target(tables), key=lambda group: -group[0].size.size_bytes):
             digest = RowDigest()
             for table in group:
-                chunks = self._reader.read_table(table)
+                read_table = read_in_ranges if is_read_in_ranges(table) else SourceReader.read_table
+                chunks = read_table(self._reader, table)
                 digest = digest.combine(await self.send_rows(table, chunks, is_parallel=True))
             step = FinishTable(describe_table(table), table, str(digest))
             if is_large_table(table) and len(group) == 1:

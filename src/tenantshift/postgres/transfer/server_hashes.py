@@ -11,13 +11,27 @@ from tenantshift.postgres.schema.tables import ALL_ROWS, Column, SqlTable
 from tenantshift.postgres.sql.binary_copy import RowDigest, fetch_fields, format_copy_out
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer.reader import QueryGroup, SourceReader
-from tenantshift.postgres.transfer.row_queries import build_output_expression, build_page_condition
+from tenantshift.postgres.transfer.row_queries import (
+    build_output_expression,
+    build_page_condition,
+    build_range_condition,
+)
 
 WORKER_COUNT = 4
+PARALLEL_SCAN_SETTINGS = {
+    "max_parallel_workers_per_gather": str(WORKER_COUNT),
+    "parallel_setup_cost": "0",
+    "parallel_tuple_cost": "0",
+    "enable_parallel_append": "on",
+    "enable_tidscan": "on",
+}
 WORKER_SETTINGS = {"max_parallel_workers": "1024"}
 """An import's sessions have no workers by default. `max_worker_processes` still limits them."""
 MIN_LARGE_BYTES = 32 << 20
 """Starting the workers costs more than hashing a smaller table."""
+BYTES_PER_RANGE = 8 << 20
+RANGES_PER_QUERY = 4 * (WORKER_COUNT + 1)
+"""The source's statements are short, because one that delays a migration is repeated."""
 
 _MODULUS = f"{2**64}::numeric"
 
@@ -52,7 +66,7 @@ def build_hash_scan(table: SqlTable, source: str, pages: range, seed: int) -> st
     )
 
 
-def build_digest_query(table: SqlTable, source: str) -> str:
+def build_digest_query(table: SqlTable, source: str, condition: str = ALL_ROWS) -> str:
     """Return a query for the text of the `RowDigest` of `table`, with the servers' hash."""
     row_hash = f"pg_catalog.hash_record_extended({_build_hashed_row(table)}, 0::int8)"
     hash_sum = (
@@ -60,7 +74,7 @@ def build_digest_query(table: SqlTable, source: str) -> str:
     )
     return (
         f"SELECT pg_catalog.concat(pg_catalog.count(*), ' rows, hash ', {hash_sum}) "
-        f"FROM {source} t WHERE {table.row_filter}"
+        f"FROM {source} t WHERE {table.row_filter} AND {condition}"
     )
 
 
@@ -70,30 +84,53 @@ def is_large_table(table: SqlTable) -> bool:
 
 def _build_settings(table: SqlTable) -> dict[str, str]:
     """A text form can depend on the search path, which a parallel query cannot reset."""
-    if not table.is_binary:
-        return {}
-    return {"max_parallel_workers_per_gather": str(WORKER_COUNT), "parallel_setup_cost": "0"}
+    return PARALLEL_SCAN_SETTINGS if table.is_binary else {}
+
+
+def _parse_digest(text: bytes) -> RowDigest:
+    """The text of a stale table is empty."""
+    return RowDigest(*map(int, text.split(b" rows, hash "))) if text else RowDigest()
+
+
+async def _hash_large_table(reader: SourceReader, table: SqlTable) -> RowDigest:
+    size, source, settings = table.size, reader.get_source(table.name), _build_settings(table)
+    step, digest = max(1, size.page_count * BYTES_PER_RANGE // size.size_bytes), RowDigest()
+    conditions = [
+        build_range_condition(table, range(page, page + step))
+        for page in range(0, size.page_count, step)
+    ]
+    for start in range(0, len(conditions), RANGES_PER_QUERY):
+        query = " UNION ALL ".join(
+            build_digest_query(table, source, condition)
+            for condition in conditions[start : start + RANGES_PER_QUERY]
+        )
+        chunks = reader.read_query(
+            table.name, query, ["text"], settings | {"enable_seqscan": "off"}, bool(settings)
+        )
+        async for chunk in chunks:
+            for (text,) in chunk.parse_rows():
+                digest = digest.combine(_parse_digest(text))
+    return digest
 
 
 async def hash_source_tables(
     reader: SourceReader, tables: Sequence[SqlTable]
 ) -> dict[str, RowDigest]:
-    """Return the digests by name, an empty one for a stale table. Small ones share round trips."""
-    values, batch, batch_bytes = dict[str, bytes](), dict[str, str](), 0
+    """Return the digests by name. Small tables share their round trips."""
+    digests = {table.name: RowDigest() for table in tables}
+    batch, batch_bytes = dict[str, str](), 0
     for table in tables:
         await reader.refuse_values(table, ALL_ROWS)
-        query = build_digest_query(table, reader.get_source(table.name))
         if is_large_table(table):
-            settings = _build_settings(table)
-            chunks = reader.read_query(table.name, query, ["text"], settings, bool(settings))
-            values[table.name] = b"".join([v async for c in chunks for (v,) in c.parse_rows()])
+            digests[table.name] = await _hash_large_table(reader, table)
         elif table.size.page_count:
-            batch[table.name], batch_bytes = query, batch_bytes + table.size.size_bytes
+            batch[table.name] = build_digest_query(table, reader.get_source(table.name))
+            batch_bytes += table.size.size_bytes
         if batch_bytes >= MIN_LARGE_BYTES or table is tables[-1]:  # A batch keeps its locks.
-            values |= await reader.evaluate_queries(QueryGroup(batch, "text"))
+            texts = await reader.evaluate_queries(QueryGroup(batch, "text"))
+            digests |= {name: _parse_digest(text) for name, text in texts.items()}
             batch, batch_bytes = {}, 0
-    numbers = {name: value.split(b" rows, hash ") for name, value in values.items() if value}
-    return {table.name: RowDigest(*map(int, numbers.get(table.name, ()))) for table in tables}
+    return digests
 
 
 async def hash_target_table(
