@@ -66,3 +66,44 @@ after step 5), only the clone keeps its data. Its promotion waits for an operato
 
 `test_unsynced_state.py` gives each instance ext4 on a loop device, and shuts that file system down without flushing its journal, which discards all unsynced writes.
 It does so for the whole site at ten points of the steps above. With the call of `syncfs` removed, the test of a power loss after step 8 fails, because PostgreSQL no longer starts.
+
+The fault harness has the same disks (`--fault power_loss`), and aims faults at five steps of a real campaign (`--staging-step`).
+
+## Measurements
+
+Two servers of 48 tenants with a spare, from version 15 to 18, each instance on its own 4-core VM, one run each. The VMs of the second run lost up to 28% of their CPU time.
+
+| For each server | `fsync` off | `fsync` on, waiting for the checkpoint |
+|---|---|---|
+| Staging | 67 s | 83 and 115 s |
+| Making it durable | 2 and 4 s | 183 and 217 s |
+| Whole rebuild | 320 s | 928 s |
+
+With `fsync` on, the first version waited for the primary's checkpoint of 240,000 files, and then for the standby's. That wait protects nothing, because the WAL is durable.
+Now each instance writes its files back with one `sync -f`, and the checkpoint runs beside the cutovers.
+
+## What else an empty target could skip
+
+| Work | Decision |
+|---|---|
+| A checkpoint after each 4,000 imported files | Skipped while the server stages, also with `fsync` on. |
+| Pacing | It already applied only while tenants have traffic. |
+| Full-page writes | Kept, and not measured. New pages need no image, and index builds and `CREATE DATABASE` log theirs regardless. Turning them on again needs one more barrier, and `pg_rewind` needs them. |
+| WAL compression | Kept, and not measured. It serves the standby's network, and its replay limits staging. |
+| Autovacuum | Kept. An import's counters are already reset, so that it does not start for the import's own rows. |
+
+## The conversion
+
+`server reinstall` of an empty server with one standby took 8.6 and 8.8 s on four busy cores, and 11 s on the VMs with 240,000 old files.
+
+| Step | Seconds |
+|---|---|
+| The hook's start | 1.0 |
+| `initdb` | 1.5 |
+| Patroni's start | 1.0 |
+| Its start of PostgreSQL as a standby, and the promotion | 2.1 |
+| The standby's Patroni, clone and start | 2.1 |
+| The agents' new incarnation | 0.9 |
+
+No step is worth its risk yet. Starting the standby's Patroni early would save 1 s, but only the supervisor may decide that an empty instance is cloned. The old files are already
+deleted during these steps. Not waiting for the rest would move that CPU time into the staging, which is CPU-bound, and would count both sets of files against the budget.

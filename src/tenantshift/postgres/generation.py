@@ -128,7 +128,7 @@ class AgentPrimary:
             driver.server, host, self.directory.confirmer, service.problems
         )
         self.sync = ServerSync(
-            driver, context.network, context.settings.instance_addresses, incarnation
+            driver, host, context.network, context.settings.instance_addresses, incarnation
         )
         self.incarnation = incarnation
         self._host = host

@@ -187,9 +187,9 @@ class SyncControl:
             logger.info("fsync_is_off", incarnation=incarnation)
 
     async def _sync_files(self, checkpoint_lsn: int) -> None:
-        async with self._wal_reader.open_own_session() as session:
-            await _run_restartpoint(session, checkpoint_lsn)
-            if self._markers.phase is SyncPhase.UNSYNCED:
+        if self._markers.phase is SyncPhase.UNSYNCED:
+            async with self._wal_reader.open_own_session() as session:
+                await _run_restartpoint(session, checkpoint_lsn)
                 await self._apply_settings(session, SyncPhase.SYNCED)
                 await _wait_for_busy_processes(session)
                 await reach_task_failpoint("instance.before_syncfs")

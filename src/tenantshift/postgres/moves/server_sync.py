@@ -7,6 +7,7 @@ until after the last one has left it. See journal/design/unsynced-staging.md.
 import asyncio
 import contextlib
 from collections.abc import Mapping
+from typing import Any
 
 import structlog
 
@@ -16,6 +17,7 @@ from tenantshift.handoff.jobs import Jobs
 from tenantshift.handoff.primary import get_failpoint_names
 from tenantshift.postgres.moves.audit import list_unmanaged_data
 from tenantshift.postgres.moves.driver import PostgresDriver
+from tenantshift.postgres.sql.hosts import PrimaryHost, connect_with_timeout
 from tenantshift.postgres.sql.wal_positions import parse_lsn
 from tenantshift.postgres.state.sync_phases import OPEN_PHASE_SETTING, AdvanceSyncPhase, SyncPhase
 from tenantshift.protocol.commands import describe_unmanaged_data
@@ -26,6 +28,7 @@ from tenantshift.protocol.server_sync import EnterUnsynced, MakeDurable
 from tenantshift.protocol.types import SyncState
 
 REPLY_TIMEOUT_SECONDS = 5.0
+WRITE_BACK_TIMEOUT_SECONDS = 120.0
 
 _OPEN_PHASE_QUERY = f"SELECT coalesce(current_setting('{OPEN_PHASE_SETTING}', true), '')"
 _SERVER_CHANGES_QUERY = r"""
@@ -49,18 +52,29 @@ UNION ALL SELECT 'extension ' || extname FROM pg_extension WHERE extname <> 'plp
 logger = structlog.get_logger()
 
 
+async def _write_back_files(parameters: Mapping[str, Any]) -> None:
+    """Write an instance's files in one pass, so that its next checkpoint finds them clean."""
+    try:
+        async with connect_with_timeout(parameters, WRITE_BACK_TIMEOUT_SECONDS) as session:
+            await session.execute("COPY (SELECT WHERE false) TO PROGRAM 'sync -f .'")
+    except TenantshiftError as error:  # Durability does not depend on it.
+        logger.warning("files_not_written_back", error=str(error))
+
+
 class ServerSync:
     """`instance_addresses` has the supervisors by name. Without them, `fsync` stays on."""
 
     def __init__(
         self,
         driver: PostgresDriver,
+        host: PrimaryHost,
         network: Network,
         instance_addresses: Mapping[str, str],
         incarnation: int,
     ) -> None:
         self._driver = driver
         self._server = driver.server
+        self._host = host
         self._network = network
         self._instance_addresses = instance_addresses
         self._incarnation = incarnation
@@ -132,10 +146,19 @@ class ServerSync:
         await self._commit(records.SyncFinished())
 
     async def _sync_instances(self) -> None:
-        """While `fsync` is off, the checkpoint discards the requests to sync each file."""
-        await self._server.execute("CHECKPOINT")
-        (lsn,) = await self._server.fetch_column("SELECT pg_current_wal_flush_lsn()::text")
-        await self._advance_instances(SyncPhase.SYNCED, parse_lsn(lsn))
+        """While `fsync` is off, a checkpoint discards the requests to sync each file.
+
+        With `fsync` on, it takes minutes, and the WAL has already made the copies durable.
+        """
+        lsn = 0
+        if await self._read_open_phase() in (SyncPhase.UNSYNCED, SyncPhase.SYNCED):
+            await self._server.execute("CHECKPOINT")
+            (text,) = await self._server.fetch_column("SELECT pg_current_wal_flush_lsn()::text")
+            lsn = parse_lsn(text)
+        else:
+            hosts = [self._host.parameters, *self._host.other_hosts.values()]
+            await gather_all(map(_write_back_files, hosts))
+        await self._advance_instances(SyncPhase.SYNCED, lsn)
         await self._advance_instances(SyncPhase.DURABLE)
 
     async def _advance_instances(self, phase: SyncPhase, checkpoint_lsn: int = 0) -> None:

@@ -29,12 +29,10 @@ class ImportCheckpointer:
         self._unsynced_file_count += file_count
 
     def start_checkpoint(self) -> None:
-        """Do nothing while one runs, after few files, or while the tenants write many rows."""
-        if self._ledger.state.is_unsynced:  # One checkpoint at the end covers all imports.
-            self._unsynced_file_count = 0
+        """Do nothing while one runs, during staging, after few files, or during many writes."""
         is_running = self._task is not None and not self._task.done()
         if (
-            not is_running
+            not (is_running or self._ledger.state.is_unsynced)
             and self._unsynced_file_count >= MIN_FILE_COUNT
             and self._usage.write_rate <= MAX_WRITE_RATE
         ):
