@@ -1,7 +1,7 @@
 """Models a PostgreSQL campaign with the real planner in virtual time, with and without chains.
 
-Each modelled tenant stands for a group, so no single long move is modelled. Every server has its
-own machines. The bound assumes that all free capacity is always being filled, drained or converted.
+Each modelled tenant stands for a group, and only those of 1 TB have bytes. Every server has its own
+machines. The bound assumes that all free capacity is always being filled, drained or converted.
 
 Usage: python -m benchmarks.planner.chains [--server-count N] [--file-use FRACTION] ...
 """
@@ -11,7 +11,7 @@ from dataclasses import replace
 
 from tenantshift.planner.campaign import choose_max_draining, order_servers
 from tenantshift.planner.chains import count_spares
-from tenantshift.planner.fleet import FILES, Constraints, FleetArrays, TenantInventory
+from tenantshift.planner.fleet import BYTES, FILES, Constraints, FleetArrays, TenantInventory
 from tenantshift.planner.simulation import Simulation, Timing
 from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import MEAN_FILE_COUNT, generate_region
@@ -20,6 +20,8 @@ GROUPS_PER_SERVER = 40
 BUSY_TENANTS_PER_SECOND = 0.29
 STAGED_TENANTS_PER_SECOND = 1.8
 CUTOVER_SECONDS = 0.45
+LARGE_TENANT_BYTES = 1e12
+MOVE_BYTES_PER_SECOND = 110e6
 
 
 def build_region(options):
@@ -30,6 +32,8 @@ def build_region(options):
     file_count = GROUPS_PER_SERVER * MEAN_FILE_COUNT
     for inventory in inventories.values():
         inventory.demand[:] *= [0, file_count / inventory.demand[:, FILES].sum(), 0, 1]
+    for inventory in list(inventories.values())[: options.large_tenant_count]:
+        inventory.demand[0, BYTES] = LARGE_TENANT_BYTES
     budget = int(file_count / options.file_use)
     servers = [inventories[s.name].apply_totals(replace(s, file_budget=budget)) for s in servers]
     for index in range(options.spare_count):
@@ -43,6 +47,7 @@ def simulate_campaign(options, can_stage):
     group_size = options.tenants_per_server / GROUPS_PER_SERVER
     timing = Timing(
         move_files_per_second=1e9,
+        move_bytes_per_second=MOVE_BYTES_PER_SECOND,
         server_files_per_second=BUSY_TENANTS_PER_SECOND * MEAN_FILE_COUNT / group_size,
         staging_files_per_second=STAGED_TENANTS_PER_SECOND * MEAN_FILE_COUNT / group_size,
         source_files_per_second=STAGED_TENANTS_PER_SECOND * MEAN_FILE_COUNT / group_size,
@@ -55,7 +60,7 @@ def simulate_campaign(options, can_stage):
     )
     simulation = Simulation(fleet, Constraints(), timing)
     planning = simulation.run_campaign(
-        order_servers(fleet, fleet.names),
+        order_servers(fleet, fleet.names, options.max_unavailable),
         options.max_unavailable,
         options.max_draining or max_draining,
         limits_uncovered_drains=not options.max_draining,
@@ -80,6 +85,7 @@ def main():
     parser.add_argument("--server-count", type=int, default=167)
     parser.add_argument("--spare-count", type=int, default=0, help="further, empty servers")
     parser.add_argument("--tenants-per-server", type=int, default=1500)
+    parser.add_argument("--large-tenant-count", type=int, default=0, help="of 1 TB each")
     parser.add_argument("--file-use", type=float, default=0.9)
     parser.add_argument("--hook-seconds", type=float, default=1800)
     parser.add_argument("--max-unavailable", type=int, default=10)

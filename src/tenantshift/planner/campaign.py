@@ -103,11 +103,14 @@ def count_withdrawn(stages: Stages) -> int:
     return len(list_servers(stages, Stage.DRAINING, Stage.CONVERTING))
 
 
-def order_servers(fleet: FleetArrays, names: Collection[str]) -> list[str]:
+def order_servers(
+    fleet: FleetArrays, names: Collection[str], max_unavailable: int = 1
+) -> list[str]:
     """Order a campaign smallest first, because the tenants of its first servers move twice.
 
     Servers on the least used hosts take precedence, so that concurrent drains and refills do not
-    compete for one host's disk and cores.
+    compete for one host's disk and cores. After the servers that start chains come those with
+    long moves, so that no chain is still copying one when the others have ended.
     """
     costs = fleet.usage @ MOVE_COST_WEIGHTS
     by_cost = sorted(names, key=lambda name: (costs[fleet.indexes[name]], name))
@@ -124,7 +127,13 @@ def order_servers(fleet: FleetArrays, names: Collection[str]) -> list[str]:
         use_counts[rank] = np.inf
         for host in hosts[rank]:
             use_counts[ranks_by_host[host]] += 1
-    return ordered
+    if not fleet.can_stage.any():
+        return ordered
+    first_count = choose_max_uncovered(max_unavailable, len(names))
+    sizes = dict(
+        zip(fleet.names, fleet.usage[:, BYTES] * _select_large_servers(fleet), strict=True)
+    )
+    return ordered[:first_count] + sorted(ordered[first_count:], key=lambda name: -sizes[name])
 
 
 def describe_unavailable_targets(fleet: FleetArrays, source: str) -> str:
@@ -216,9 +225,13 @@ def select_drains(
 
 def _defer_large_servers(fleet: FleetArrays, names: list[str]) -> list[str]:
     """Keep long moves out of the first drains, whose tenants all move twice."""
-    sizes = fleet.usage[:, BYTES]
-    is_large = sizes > _LARGE_SERVER_FACTOR * np.maximum(np.median(sizes), MINIMUM_SCALE[BYTES])
+    is_large = _select_large_servers(fleet)
     return sorted(names, key=lambda name: bool(is_large[fleet.indexes[name]]))
+
+
+def _select_large_servers(fleet: FleetArrays) -> Mask:
+    sizes = fleet.usage[:, BYTES]
+    return np.asarray(sizes > _LARGE_SERVER_FACTOR * max(np.median(sizes), MINIMUM_SCALE[BYTES]))
 
 
 def compute_missing_capacity(

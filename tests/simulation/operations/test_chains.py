@@ -7,11 +7,14 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from tenantshift.catalog.records import CapacityRecord, Reservation
+from tenantshift.orchestrator.operations.move_gates import count_unwritten_bytes
 from tenantshift.protocol import admin
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.types import DriverName
+from tenantshift.protocol.types import DriverName, Footprint
 from tests.simulation.operations.region import simulate_region
+from tests.simulation.operations.test_failed_moves import fail_copies
 
 OLD, NEW = {"platform": "old"}, {"platform": "new"}
 CAMPAIGN = admin.RebuildSpec(selector=OLD, set_labels=NEW, hook="convert")
@@ -270,3 +273,40 @@ async def test_catalog_from_during_staging_finishes_the_drain(region):
     view = await region.wait_for_state(operation_id, "succeeded")
     assert not view.staging_phases
     assert (await region.get_server_fields("tenant_count"))[0] == 0
+
+
+@simulate_region([40, 0])
+async def test_staged_tenants_cut_over_although_the_target_refuses_the_others(region):
+    accepted = {f"t0-{index}" for index in range(20)}
+    with fail_copies(lambda move: move.tenant not in accepted, "target"):
+        operation_id = await region.submit_operation(admin.DrainSpec(servers=["db-0"]))
+        await asyncio.sleep(30)
+        view = await region.get_operation(operation_id)
+        assert view.succeeded_move_count > 0
+        assert view.staged_move_count == 0
+    await region.wait_for_state(operation_id, "succeeded")
+
+
+@simulate_region([40, 0])
+async def test_tenants_that_keep_failing_do_not_delay_the_cutovers_of_the_others(region):
+    accepted = {f"t0-{index}" for index in range(10)}
+    with fail_copies(lambda move: move.tenant not in accepted, "tenant"):
+        operation_id = await region.submit_operation(admin.DrainSpec(servers=["db-0"]))
+        await asyncio.sleep(12)
+        assert await region.get_server_fields("tenant_count") == [30, 10]
+    await region.wait_for_state(operation_id, "succeeded")
+
+
+@simulate_region([100, 0])
+async def test_failing_cutovers_discard_few_staged_copies(region):
+    with fail_copies(lambda move: move.run_number > 0, "target"):
+        operation_id = await region.submit_operation(admin.DrainSpec(servers=["db-0"]))
+        await asyncio.sleep(10)
+        assert 50 < (await region.get_operation(operation_id)).staged_move_count < 100
+    await region.wait_for_state(operation_id, "succeeded")
+
+
+def test_staged_bytes_are_not_counted_against_the_free_disk_space_again():
+    running = Reservation("move-1", is_move=True, footprint=Footprint(1, 100))
+    capacity = CapacityRecord(reservations={"a.2": running}, staged=Footprint(5, 5000))
+    assert count_unwritten_bytes(capacity) == 100

@@ -8,7 +8,7 @@ from tenantshift.planner.campaign import Stage, order_servers
 from tenantshift.planner.chains import count_spares, select_chain_drains
 from tenantshift.planner.continuous import list_imbalanced_servers
 from tenantshift.planner.drain import plan_drain
-from tenantshift.planner.fleet import TENANTS, Constraints, FleetArrays
+from tenantshift.planner.fleet import BYTES, TENANTS, Constraints, FleetArrays
 from tenantshift.planner.placement import place_new_tenants
 from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import generate_region
@@ -123,6 +123,13 @@ def test_empty_server_is_a_spare_only_if_the_campaign_has_tenants_for_it():
     )
     assert count_spares(fleet, ["a", "drained"]) == 1
     assert count_spares(fleet, ["s", "drained"]) == count_spares(fleet, ["a"]) == 0
+
+
+def test_servers_with_long_moves_follow_those_that_start_the_chains():
+    fleet, _ = create_chain_fleet("abcdef", "")
+    fleet.usage[fleet.indexes["a"], BYTES] = 1e11
+    fleet.usage[fleet.indexes["b"], BYTES] = 1e12
+    assert order_servers(fleet, fleet.names) == list("cdebaf")
 
 
 @pytest.mark.parametrize("file_use", [0.7, 0.95])

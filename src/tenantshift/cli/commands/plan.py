@@ -113,7 +113,7 @@ def plan_campaign(
     )
     labels = parse_labels(selector)
     regions = read_regions(servers_path, tenants_path)
-    campaigns = _select_servers(regions, labels, server or [])
+    campaigns = _select_servers(regions, labels, server or [], max_unavailable)
     estimate = partial(
         _estimate_region,
         max_unavailable,
@@ -166,7 +166,10 @@ def _estimate_region(
 
 
 def _select_servers(
-    regions: dict[str, RegionInventory], selector: dict[str, str], names: list[str]
+    regions: dict[str, RegionInventory],
+    selector: dict[str, str],
+    names: list[str],
+    max_unavailable: int,
 ) -> dict[str, list[str]]:
     """Return the servers to rebuild, by region, in the order that a live campaign would use."""
     if selector and names:
@@ -174,7 +177,8 @@ def _select_servers(
     campaigns = {}
     for region_name, region in regions.items():
         fleet = FleetArrays(region.servers)
-        matching = order_servers(fleet, fleet.list_names(fleet.match_selector(selector)))
+        matching = fleet.list_names(fleet.match_selector(selector))
+        matching = order_servers(fleet, matching, max_unavailable)
         named = [name for name in dict.fromkeys(names) if name in fleet.indexes]
         if selected := named if names else matching:
             campaigns[region_name] = selected

@@ -37,6 +37,7 @@ class CutoverQueue:
         self._queues: dict[str, list[tuple[float, int, str]]] = {}
         """By source, each move's request rate, size and ID. The next move is the last."""
         self._rates: dict[str, float] = {}  # by tenant
+        self._resumed_tenants: set[str] = set()
         self._limit = CutoverLimit(context.core.settings.max_concurrent_cutovers)
 
     async def start_cutovers(self) -> None:
@@ -60,6 +61,7 @@ class CutoverQueue:
         keys = [OPERATIONS[self._staging.operation_id]]
         with contextlib.suppress(AdmissionError, OperationStoppedError):
             await resume_move(self._context.core, move, keys, check_operation)
+            self._resumed_tenants.add(move.tenant)
             rate, now = self._rates.get(move.tenant, 0.0), asyncio.get_running_loop().time()
             self._context.history.loads.renew_rate(move.tenant, rate, now)
             return
@@ -89,10 +91,15 @@ class CutoverQueue:
         now = asyncio.get_running_loop().time()
         if not self._limit.allows_start(self._list_running_move_ids(), now):
             return None
+        # Failed copies delay no cutover. A failed cutover does, so that few staged copies are lost.
+        failed_tenants = self._context.history.failures.list_failed_tenants()
+        obeys_delays = not self._resumed_tenants.isdisjoint(failed_tenants)
         candidates = [
             queue[-1]
             for source, queue in self._queues.items()
-            if not scheduler.explain_wait(self._staging.operation_id, source, target)
+            if not scheduler.explain_wait(
+                self._staging.operation_id, source, target, obeys_delays=obeys_delays
+            )
         ]
         return staged[min(candidates)[-1]] if candidates else None
 

@@ -7,7 +7,7 @@ know, so the servers repeat those that protect them.
 import asyncio
 
 from tenantshift.catalog.admission import AdmissionError, Constraint
-from tenantshift.catalog.records import ServerRecord
+from tenantshift.catalog.records import CapacityRecord, ServerRecord
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.planner.dispatch import ServerSlots
 from tenantshift.planner.failures import FailurePolicy
@@ -19,6 +19,11 @@ _Limit = tuple[int, str]
 
 # A source has dropped its replication slot before it commits the handoff.
 _STREAMING_PHASES = (MovePhase.COPYING, MovePhase.ABORTED)
+
+
+def count_unwritten_bytes(capacity: CapacityRecord) -> int:
+    """Count the reserved bytes that the free disk space may not reflect. It has the staged ones."""
+    return capacity.reserved.size_bytes - capacity.staged.size_bytes
 
 
 class MoveGates:
@@ -49,7 +54,7 @@ class MoveGates:
         has_slot = slots.free_inbound_count + capacity.inbound_move_count > 0
         return has_slot and not slots.is_target_delayed
 
-    def explain_wait(self, source: str, target: str) -> str | None:
+    def explain_wait(self, source: str, target: str, *, obeys_delays: bool = True) -> str | None:
         """Name what keeps a move between these servers from starting."""
         view, now = self._fleet, self._get_time()
         for name in (source, target):
@@ -62,14 +67,14 @@ class MoveGates:
                 return description
         series = self._failures.find_source_delay(source, now)
         series = series or self._failures.find_target_delay(target, now)
-        return series.describe_failures() if series else None
+        return series.describe_failures() if series and obeys_delays else None
 
     def check_disk_space(self, move: PlannedMove) -> None:
         """Raise `AdmissionError` unless the tenant fits beside the target's open imports."""
         free_bytes = self._fleet.get_resources(move.target).free_bytes
         if free_bytes is None or not move.size_bytes:
             return
-        reserved_bytes = self._fleet.get_capacity(move.target).reserved.size_bytes
+        reserved_bytes = count_unwritten_bytes(self._fleet.get_capacity(move.target))
         if move.size_bytes + reserved_bytes > free_bytes:
             raise AdmissionError(
                 Constraint.DISK_SPACE

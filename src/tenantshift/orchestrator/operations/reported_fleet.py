@@ -10,6 +10,7 @@ from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.core.fleet import FleetView
+from tenantshift.orchestrator.operations.move_gates import count_unwritten_bytes
 from tenantshift.orchestrator.operations.staging_records import (
     STAGINGS,
     StagingPhase,
@@ -65,7 +66,7 @@ def describe_server(
         is_spare=server.is_spare and capacity.is_empty,
         major_version=resources.major_version,
         free_bytes=resources.free_bytes
-        and max(resources.free_bytes - capacity.reserved.size_bytes, 0),
+        and max(resources.free_bytes - count_unwritten_bytes(capacity), 0),
         is_draining=server.state is ServerState.DRAINING,
         request_rate=view.get_load(server),
         file_count=max(footprint.file_count - own_file_count, 0),

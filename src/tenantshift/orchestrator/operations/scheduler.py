@@ -194,14 +194,16 @@ class MoveScheduler:
             queue.finished.set()
         return bool(queues)
 
-    def explain_wait(self, operation_id: str, source: str, target: str) -> str | None:
+    def explain_wait(
+        self, operation_id: str, source: str, target: str, *, obeys_delays: bool = True
+    ) -> str | None:
         """Name what keeps a queued move from starting."""
         view = self._core.fleet
         if reason := view.describe_pause():
             return f"the region's moves are paused: {reason}"
         if not self.is_running(operation_id):
             return self.describe_window_wait(operation_id) or "the operation is paused"
-        return self.gates.explain_wait(source, target)
+        return self.gates.explain_wait(source, target, obeys_delays=obeys_delays)
 
     def list_stalled_tenants(self, source: str) -> set[str]:
         """Return the tenants of `source` whose queued moves wait for more than a running move."""

@@ -7,6 +7,7 @@ Drains and fills plan and queue the copies. See journal/design/chains.md.
 """
 
 import asyncio
+import itertools
 from collections.abc import Callable, Iterator
 from functools import partial
 
@@ -115,11 +116,18 @@ class StagingWorkflow(SchedulingWorkflow[StagingRecord]):
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     def _is_copying(self, record: StagingRecord) -> bool:
-        """A stalled copy does not count, so that it delays no other tenant."""
-        return record.target in self._context.scheduler.queued.by_target or any(
-            not (move.is_decided or self._fleet.describe_stall(move))
+        """Copies that are stalled or keep failing do not count, so they delay no other tenant."""
+        failures = self._context.history.failures
+        if failures.is_target_failing(record.target):
+            return False
+        queued = self._context.scheduler.queued.iterate_moves_to([record.target])
+        running = (
+            move
             for move in list_inbound_moves(self._fleet, record.target)
+            if not (move.is_decided or self._fleet.describe_stall(move))
         )
+        tenants = itertools.chain((move.tenant for move in queued), (m.tenant for m in running))
+        return not all(map(failures.is_tenant_failing, tenants))
 
     def _list_sources(self, record: StagingRecord) -> list[str]:
         operation = self._context.operations.get(record.operation_id)

@@ -33,7 +33,7 @@ async def select_servers(context: OperationContext, spec: admin.OperationSpec) -
         alternative = " or give a selector, not both" if isinstance(spec, admin.RebuildSpec) else ""
         raise InvalidRequestError(f"name at least one server{alternative}")
     await context.core.catalog.synchronize_mirror()
-    names = list(dict.fromkeys(spec.servers)) or _match_servers(context, selector)
+    names = list(dict.fromkeys(spec.servers)) or _match_servers(context, spec)
     servers = [context.core.fleet.get_server(name) for name in names]
     for server in servers:
         check_can_claim(server, context.operations.get(server.operation_id or ""))
@@ -78,11 +78,13 @@ def check_no_campaign(context: OperationContext, servers: list[str]) -> None:
             )
 
 
-def _match_servers(context: OperationContext, selector: dict[str, str]) -> list[str]:
+def _match_servers(context: OperationContext, spec: admin.OperationSpec) -> list[str]:
+    assert isinstance(spec, admin.RebuildSpec), "only a campaign has a selector"
     names = []
     for driver in context.list_drivers():
         fleet = context.reported.build_fleet(driver)
-        names += order_servers(fleet, fleet.list_names(fleet.match_selector(selector)))
+        matching = fleet.list_names(fleet.match_selector(spec.selector))
+        names += order_servers(fleet, matching, spec.max_unavailable)
     return names
 
 
