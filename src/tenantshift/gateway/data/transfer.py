@@ -71,6 +71,8 @@ async def restore_session(session: "Session", backend: Backend) -> None:
             raise FatalError(SqlState.ADMIN_SHUTDOWN, message) from error
         includes_all = bool(state and state.scanner.may_execute_statements(session.buffer))
         await statements.replay_executable_statements(backend, includes_all)
+    if backend.buffer and not (state and state.channels):
+        raise ConnectionResetError("the server is ending the new backend")
 
 
 async def read_session_state(session: "Session", backend: Backend, is_moving: bool) -> str:

@@ -35,6 +35,11 @@ PREPARED_TRANSACTIONS_QUERY = """
 SELECT format('prepared transaction %L is unresolved', gid) FROM pg_prepared_xacts
 WHERE database = {database} AND prepared < {started_before}
 """
+_STATE_QUERY = f"""
+SELECT pid, format('%s/%s', classid, objid), {{may_end}} FROM {_LOCKS}
+    AND granted AND pid IS NOT NULL
+UNION ALL SELECT NULL, *, false FROM ({PREPARED_TRANSACTIONS_QUERY} LIMIT 1) prepared
+"""
 _END_WAITERS_STATEMENT = f"""
 SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 WHERE backend_xid IS NULL AND {{may_end}}
@@ -45,6 +50,12 @@ WHERE backend_xid IS NULL AND {{may_end}}
 class LockHolder(NamedTuple):
     pid: int
     key: str  # CLASSID/OBJID, as in `pg_locks`
+
+
+class LockState(NamedTuple):
+    holders: set[LockHolder]  # for which a cutover must wait
+    has_endable_holder: bool
+    prepared_transaction: str | None  # describes one; it may hold locks, and blocks in any case
 
 
 def describe_holder(holder: LockHolder) -> str:
@@ -70,15 +81,15 @@ class AdvisoryLocks:
         rows = await self._server.fetch_rows(_HOLDERS_QUERY.format(**self._literals))
         return {LockHolder(*row) for row in rows}
 
-    async def has_endable_holder(self) -> bool:
-        """Return whether a session holds a lock that the cutover would end."""
-        literals = self._literals | {"may_end": f"(NOT {self._literals['may_end']})"}
-        return bool(await self._server.fetch_rows(_HOLDERS_QUERY.format(**literals)))
-
-    async def find_prepared_transaction(self) -> str | None:
-        """Describe one. It may hold advisory locks, and a cutover waits for it in any case."""
-        query = PREPARED_TRANSACTIONS_QUERY.format(started_before="'infinity'", **self._literals)
-        return next(iter(await self._server.fetch_column(f"{query} LIMIT 1")), None)
+    async def read_lock_state(self) -> LockState:
+        """This takes one query, because it prolongs the write pause."""
+        query = _STATE_QUERY.format(started_before="'infinity'", **self._literals)
+        rows = await self._server.fetch_rows(query)
+        return LockState(
+            {LockHolder(pid, text) for pid, text, may_end in rows if pid and not may_end},
+            any(may_end for _, _, may_end in rows),
+            next((text for pid, text, _ in rows if not pid), None),
+        )
 
     async def end_waiters(self) -> None:
         """If holders may be ended, end the sessions that wait for a lock and have not written.

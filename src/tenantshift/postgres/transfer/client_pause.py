@@ -162,17 +162,16 @@ class ClientPause:
         admitted_pids: list[int] = []
         step_seconds = min(STEP_SECONDS, grace_seconds)
         max_pause_seconds = self._move.max_write_pause_ms / 1000 if self._move.is_escalated else 0
-        await locks.end_waiters()
+        if not addresses:
+            await locks.end_waiters()
         while addresses:
             request = PauseSessions(copy, step_seconds, admitted_pids, max_pause_seconds)
             calls = (self._gateways.try_call(item, request, step_seconds) for item in addresses)
-            results = zip(addresses, await gather_all(calls), strict=True)
+            answers, _ = await gather_pair(gather_all(calls), locks.end_waiters())
+            results = zip(addresses, answers, strict=True)
             replies = {address: reply for address, reply in results if reply is not None}
             addresses, is_idle = list(replies), all(reply.is_idle for reply in replies.values())
-            holders, (blocker, has_endable_holder) = await gather_pair(
-                locks.list_holders(),
-                gather_pair(locks.find_prepared_transaction(), locks.has_endable_holder()),
-            )
+            holders, has_endable_holder, blocker = await locks.read_lock_state()
             is_late = self._get_time() > deadline
             is_ready = is_idle and not (holders or admitted_pids or blocker)
             if is_ready or (is_late and locks.ends_sessions):
@@ -188,7 +187,6 @@ class ClientPause:
                     (describe_holder(min(holders)) if holders else blocker)
                     or f"a transaction through a gateway stayed open for over {grace_seconds:g} s"
                 )
-            await locks.end_waiters()
             if holders or blocker:
                 step_seconds = LOCK_STEP_SECONDS
             admitted_pids = sorted({holder.pid for holder in holders})

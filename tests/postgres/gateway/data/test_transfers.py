@@ -8,6 +8,8 @@ import pytest
 
 from tenantshift.gateway.data import session_state
 from tenantshift.gateway.data import tenant as tenant_module
+from tenantshift.gateway.data.messages import build_error
+from tenantshift.gateway.data.statements import StatementRegistry
 from tenantshift.protocol.gateways import PrepareSessions
 from tenantshift.protocol.types import CopyId
 from tests.postgres.support.connections import fetch_value
@@ -206,6 +208,23 @@ def test_session_that_gets_its_backend_during_a_pause_follows_the_cutover(start_
     second = login.result()
     proxy.finish_cutover(tenant)
     assert fetch_value(second, "SELECT 1") == 1
+
+
+def test_backend_that_is_terminated_before_its_first_use_is_replaced(proxy, monkeypatch):
+    """A fence's error can arrive together with the last reply to the gateway's own statements."""
+    tenant, client = connect_session(proxy)
+    proxy.transfer_sessions(tenant)
+    errors, replay = (
+        [build_error("FATAL", "57P01", "")],
+        StatementRegistry.replay_executable_statements,
+    )
+
+    async def receive_error(statements, backend, includes_all):
+        await replay(statements, backend, includes_all)
+        backend.buffer += errors.pop() if errors else b""
+
+    monkeypatch.setattr(StatementRegistry, "replay_executable_statements", receive_error)
+    assert (fetch_value(client, "SELECT 1"), errors) == (1, [])
 
 
 def test_session_keeps_its_backend_if_the_cutover_is_called_off(proxy):
