@@ -37,6 +37,19 @@ closes such a sender when its stream ends, so a session that has outlasted the f
 - A complete import has `ALLOW_CONNECTIONS false`, and a slot needs a session in its database. The target opens it for that one login.
 - A role with `REPLICATION` is never carried, so each server had salted its password differently, and the gateway's proof from the source was useless on the target. The stream then ends, and the subscriber logs in again.
 
+## The cost in the pause
+
+Six moves each of a small tenant with 100 inserts a second, without standbys, on a busy machine:
+
+| Subscriber | Write pause, ms |
+|---|---|
+| None | 44 to 77 |
+| A subscription with `synchronous_commit = local` | 106 to 182 |
+| A subscription with the default, which confirms only after its WAL writer has flushed | 81 to 448 |
+
+So the default can exceed the guard of 250 ms. Without the counter, `test_subscriber_resumes_from_its_stored_position` loses rows. The test of an unbroken stream does not, because
+its subscriber never asks for a stored position.
+
 ## Limits
 
 A subscriber that confirms rarely, such as one that flushes its offsets once a minute, blocks the cutover until the pause may be that long. The gateway asks for a confirmation
