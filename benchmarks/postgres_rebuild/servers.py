@@ -1,6 +1,7 @@
 """Finds the PostgreSQL instances of the benchmark's fleet, on one machine or on several."""
 
 import argparse
+import contextlib
 import json
 import re
 
@@ -11,6 +12,18 @@ from tenantshift.verification.cluster import LocalCluster
 from tenantshift.verification.polling import wait_until
 
 REPLAY_TIMEOUT_SECONDS = 900
+
+
+def _query_instance(conninfo: str, statements: tuple[str, ...]) -> object:
+    """Repeats the statements after a conflict with a standby's replay."""
+    while True:
+        with (
+            contextlib.suppress(psycopg.errors.SerializationFailure),
+            psycopg.connect(conninfo, autocommit=True) as connection,
+        ):
+            for statement in statements:
+                cursor = connection.execute(statement)
+            return cursor.fetchone()[0] if cursor.description else None
 
 
 class ServerDirectory:
@@ -46,14 +59,14 @@ class ServerDirectory:
 
     def query_instances(self, server: str, *statements: str) -> list[object]:
         """Runs `statements` on each instance, and returns each instance's last value, if any."""
-        values = []
-        for host, port in self.list_instances(server):
-            address = {"host": host, "port": port, "target_session_attrs": "any"}
-            with psycopg.connect(self.get_conninfo(server), autocommit=True, **address) as session:
-                for statement in statements:
-                    cursor = session.execute(statement)
-                values.append(cursor.fetchone()[0] if cursor.description else None)
-        return values
+        conninfo = self.get_conninfo(server)
+        return [
+            _query_instance(
+                make_conninfo(conninfo, host=host, port=port, target_session_attrs="any"),
+                statements,
+            )
+            for host, port in self.list_instances(server)
+        ]
 
     def wait_for_replay(self, server: str) -> None:
         with psycopg.connect(self.get_conninfo(server)) as connection:
