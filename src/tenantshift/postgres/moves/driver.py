@@ -78,8 +78,8 @@ TERMINATION_TIMEOUT_SECONDS = 0.05
 HANDOFF_LOCK_TIMEOUT_SECONDS = 3
 """A transaction in any database can lock the tenant's. The move then rolls back."""
 ACTIVATION_LOCK_TIMEOUT_MS = 50
-MAX_CONCURRENT_DUMPS = 1
-"""Maximum number of concurrent dumps on a source that has traffic. Each uses three processes."""
+MAX_CONCURRENT_DUMPS = 2
+"""Maximum number of new copies that read their schemas at once, on a source that has traffic."""
 
 _DUPLICATE_DATABASE_SQLSTATE = "42P04"
 

@@ -125,7 +125,6 @@ class Export:
         self._is_waiting = self._may_cut_over = False
         self._is_admitted, self._is_dumped = asyncio.Event(), asyncio.Event()
         self._copying = self._start_task(self._copy_everything(footprint, original_name))
-        self._start_task(self._occupy_gate())
         self._start_task(self._run_watchdog())
 
     async def stage(self, report_progress: ProgressCallback) -> None:
@@ -209,10 +208,14 @@ class Export:
             await self._is_dumped.wait()
 
     async def _copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
-        await self._is_admitted.wait()
         server, database = self._server, self._database
-        self._properties = properties = await read_properties(server, database)
         state, statistics_xid = await self._open_import()
+        if state is not ImportState.CLOSED:  # The orchestrator limits the number of catch-ups.
+            self._is_waiting = True
+            self._start_task(self._occupy_gate())
+            await self._is_admitted.wait()
+            self._is_waiting = False
+        self._properties = properties = await read_properties(server, database)
         is_scanned = self._move.is_stage_only or (
             state is not ImportState.NEW and footprint.size_bytes <= MAX_SCANNED_BYTES
         )
@@ -338,5 +341,5 @@ class Export:
                     f"the move's replication slot retains {retained_bytes} bytes of WAL, more than "
                     f"max_retained_wal_bytes={self._context.max_retained_wal_bytes}"
                 )
-            if is_working or self._is_waiting or not self._is_admitted.is_set():
+            if is_working or self._is_waiting:
                 self._report_progress(0)
