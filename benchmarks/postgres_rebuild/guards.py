@@ -144,7 +144,10 @@ def _format_guard(description: str, is_held: bool) -> str:
 
 def _format_pauses(result: Result) -> Iterator[str]:
     """A move that had no probe counts with the pause that its source reports."""
-    for strategy, p99_ms in MAX_PAUSE_P99_MS["postgres"].items():
+    if result.idle_pause_ms:
+        yield f"the probe's p99 without a move: {result.idle_pause_ms:.0f} ms"
+    for strategy, base_ms in MAX_PAUSE_P99_MS["postgres"].items():
+        p99_ms = base_ms + round(result.idle_pause_ms)
         moves = [move for move in result.moves if move.strategy == strategy]
         if probed := [move.probed_pause_ms / 1000 for move in moves if move.probed_pause_ms]:
             yield f"write pause of {strategy}, probed: {summarize_durations(probed)}"

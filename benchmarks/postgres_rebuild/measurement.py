@@ -68,6 +68,9 @@ class PostgresMeasurement:
             self._plan = plan_chains(options, tenants)
         self._conversions: dict[str, tuple[float, float]] = {}
         self._probed_ids = defaultdict[str, list[int]](list)
+        self._probes = PauseProbes(
+            lambda name: self._get_client_conninfo(self._tenants[name]), self._probed_ids
+        )
         self._urls: dict[str, str] = {}
         self._rollback_errors: list[str] = []
 
@@ -96,7 +99,7 @@ class PostgresMeasurement:
                 with ThreadPoolExecutor(options.server_count) as executor:
                     checkpoints = list(executor.map(self._finish_server, options.servers))
                 finished_at = time.time()
-                time.sleep(options.idle_seconds)
+                idle_pause_ms = self._observe_idle_fleet()
         print_progress(f"checking the run, which took {finished_at - started_at:.1f} s")
         first_placements = {tenant.name: tenant.server for tenant in tenants}
         placements = first_placements | {move.tenant: move.target for move in moves}
@@ -121,7 +124,16 @@ class PostgresMeasurement:
             machines=self._read_machines(),
             requests=traffic.requests,
             waits=waits,
+            idle_pause_ms=idle_pause_ms,
         )
+
+    def _observe_idle_fleet(self) -> float:
+        """Returns the idle fleet's write pause in ms on separate machines, and otherwise 0."""
+        seconds, pause_ms = self._options.idle_seconds, 0.0
+        time.sleep(seconds)
+        if self._options.addresses and not self._peer:
+            pause_ms = self._probes.measure_idle_pause(next(iter(self._tenants)), seconds)
+        return pause_ms
 
     def _route_tenants(self) -> None:
         """Returns once the gateway accepts every tenant's clients."""
@@ -170,10 +182,7 @@ class PostgresMeasurement:
     def _rebuild_servers(self, traffic: TrafficPool) -> list[TimedMove]:
         if self._peer:  # The server has no tenant, so `rebuild` only runs the hook.
             return self._peer.follow_plan(self._plan, traffic, self._convert_servers)
-        probes = PauseProbes(
-            lambda name: self._get_client_conninfo(self._tenants[name]), self._probed_ids
-        )
-        with probes.follow_moves(self._admin, self._options.probed_move_count):
+        with self._probes.follow_moves(self._admin, self._options.probed_move_count):
             self._convert_servers(*self._options.rebuilt_servers)
             wait_until(
                 lambda: not self._admin.list_moves(), "the moves end", DELETION_TIMEOUT_SECONDS
@@ -181,7 +190,7 @@ class PostgresMeasurement:
         views = self._admin.list_items("/v1/moves", include_finished="true")
         self._rollback_errors = [str(v["error"]) for v in views if v["phase"] != "succeeded"]
         return [
-            _build_timed_move(view, probes.pause_seconds.get(view["id"]))
+            _build_timed_move(view, self._probes.pause_seconds.get(view["id"]))
             for view in views
             if view["phase"] == "succeeded"
         ]

@@ -4,17 +4,20 @@ import contextlib
 import itertools
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import psycopg
 
 from tenantshift.verification.admin_client import CheckerAdminClient
-from tenantshift.verification.guards import SECONDS_BEFORE_CUTOVER
+from tenantshift.verification.guards import SECONDS_BEFORE_CUTOVER, summarize_durations
 from tenantshift.verification.pause_probe import SECONDS_AFTER_CUTOVER
 
 WRITE_INTERVAL_SECONDS = 0.005
 MIN_POLL_INTERVAL_SECONDS = 0.1
+LOGIN_BATCH_COUNT = 2
+"""A probe's first batch includes its login, and the second the writes that were due meanwhile."""
 MAX_POLL_SHARE = 0.2
 """Limits the share of the time that an orchestrator spends on listing moves for the probes."""
 _WRITE = """
@@ -68,6 +71,18 @@ class PauseProbes:
                 self._open_ids = set()
         for future in (following, *probes.values()):
             future.result()
+
+    def measure_idle_pause(self, tenant: str, seconds: float) -> float:
+        """Returns the p99, in ms, of the longest write in each window as long as a cutover's."""
+        window_seconds, started_at = SECONDS_BEFORE_CUTOVER + SECONDS_AFTER_CUTOVER, time.time()
+        longest = defaultdict[float, float](float)
+        with contextlib.closing(self._send_writes(tenant)) as results:
+            for _ in range(LOGIN_BATCH_COUNT):
+                next(results)
+            for due_at, _ in itertools.takewhile(lambda r: r[0] < started_at + seconds, results):
+                window = due_at // window_seconds
+                longest[window] = max(longest[window], time.time() - due_at)
+        return summarize_durations(longest.values()).p99_ms
 
     def _probe_move(self, move_id: str, tenant: str) -> None:
         """Latency counts from the due time. Overdue writes are sent together."""

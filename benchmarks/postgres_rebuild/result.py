@@ -59,6 +59,8 @@ class Result(Plan, kw_only=True):
     machines: list[Machine]
     requests: list[Request]
     waits: dict[str, list[WaitSample]]
+    idle_pause_ms: float = 0.0
+    """On separate machines, the p99 of the probe's window without a move. It raises the guard."""
 
     @property
     def duration_seconds(self) -> float:
