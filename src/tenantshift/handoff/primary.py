@@ -87,8 +87,10 @@ class Primary:
         if not self.is_applied(record):
             if size_bytes := requested.size_bytes:
                 # An extension ignores the reservations, since its own is already on the disk.
+                # So are the staged copies.
                 if not isinstance(record, ReservationExtended):
-                    size_bytes += self.driver.ledger.get_reserved().size_bytes
+                    reserved = self.driver.ledger.get_reserved()
+                    size_bytes += reserved.size_bytes - self.state.staged_size_bytes
                 self.get_resources().check_disk_space(size_bytes)
             with self.driver.ledger.hold_capacity(record, self.driver.get_usage(), requested):
                 await self.commit(record)

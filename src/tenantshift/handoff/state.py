@@ -76,6 +76,7 @@ class LedgerState(Struct):
     roster: Roster = {}
     server_id: str | None = None  # as in the roster; stored with the first one
     staged_exports: dict[str, StagedExport] = {}  # by tenant; never also in `exports`
+    staged_size_bytes: int = 0  # total over `copies`: the part of `reserved` that is on the disk
     sync_state: SyncState | None = None  # None until the incarnation's only unsynced period
 
     @property
@@ -166,6 +167,7 @@ class LedgerState(Struct):
             self.reserved += entry.reservation
             self.reserved_copy_count += 1
             self.inbound_move_count += entry.holds_inbound_slot
+            self.staged_size_bytes += entry.reservation.size_bytes * entry.is_staged
 
     def remove_copy(self, copy: CopyId) -> None:
         entry = self.copies.pop(copy, None)
@@ -173,3 +175,4 @@ class LedgerState(Struct):
             self.reserved -= entry.reservation
             self.reserved_copy_count -= 1
             self.inbound_move_count -= entry.holds_inbound_slot
+            self.staged_size_bytes -= entry.reservation.size_bytes * entry.is_staged

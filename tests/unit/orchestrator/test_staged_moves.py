@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextvars
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from tenantshift.protocol import admin
 from tenantshift.protocol.commands import RunExport, StageImport, StartImport
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.recovery import LossDeclaration
+from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import Footprint
 from tests.simulation.checker import ViolationError
 from tests.simulation.scenario import ignore_product_errors, submit_operation
@@ -450,3 +452,29 @@ async def test_import_that_its_source_has_revoked_is_not_blamed_on_the_target(re
     await region.call_with_core(revoke_import, move)
     view = await region.wait_for_move(move, "aborted")
     assert (view.failure_cause, "revoked" in view.error) == (None, True)
+
+
+@simulate
+async def test_staged_copies_do_not_count_against_the_free_disk_space_again(region):
+    async def request_copy(tenant, source):
+        request = MoveRequest(
+            tenant=tenant,
+            source=source,
+            target="db-1",
+            footprint=Footprint(10, 600_000),
+            is_stage_only=True,
+        )
+        return await region.call_with_core(start_move, request)
+
+    check_free_megabyte = ServerResources(free_bytes=1_000_000).check_disk_space
+    with mock.patch.object(ServerResources, "check_disk_space", check_free_megabyte):
+        moves = []
+        for tenant, source in [("t0", "db-0"), ("t3", "db-0"), ("t2", "db-2")]:
+            moves.append(await request_copy(tenant, source))
+            await region.wait_for_move(moves[-1], "staged")
+        for move in moves:
+            await resume_staged_move(region, move)
+        for move in moves:
+            await region.wait_for_move(move, "succeeded")
+    (target,) = region.get_nodes("db-1")
+    assert target.member.incarnation.engine.store.ledger.state.staged_size_bytes == 0
