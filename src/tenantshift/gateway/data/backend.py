@@ -91,6 +91,11 @@ _RESTRICT_SEARCH_PATH = build_own_statement(b"SET LOCAL search_path = pg_catalog
 _END_READ = SYNC_MESSAGE + finish_own_batch(build_own_statement(b"ROLLBACK"))
 
 
+def _is_short_message(kind: int, length: int) -> bool:
+    """Return whether a notice, an error or a notification is inspected. Others are streamed."""
+    return kind in _MESSAGE_KINDS and length <= MAX_SMALL_MESSAGE_BYTES
+
+
 @dataclass
 class BatchReply:
     """The server's answer to one batch of the gateway's own."""
@@ -110,7 +115,7 @@ class Backend(Connection):
         self.key = key
         self.cancel_key = bytes(8)
         self.parameters: dict[bytes, bytes] = {}
-        self.started_at = self.released_at = get_boot_time()
+        self.started_at = self.granted_at = self.released_at = get_boot_time()
         self.session: Session | None = None
         self.owner: Session | None = None
         """The client that may use the backend again without a reset."""
@@ -356,12 +361,11 @@ class Backend(Connection):
         try:
             while offset <= last_header_offset:
                 kind, length = unpack_header(data, offset)
-                end = offset + length + 1
                 if kind in _OPAQUE_KINDS:
-                    offset = end
+                    offset += length + 1
                     continue
-                is_short_message = kind in _MESSAGE_KINDS and length <= MAX_SMALL_MESSAGE_BYTES
-                if end > size and (is_short_message or kind in _INSPECTED_KINDS):
+                end = offset + length + 1
+                if end > size and (kind in _INSPECTED_KINDS or _is_short_message(kind, length)):
                     if length > MAX_INSPECTED_MESSAGE_BYTES:
                         raise ProtocolError(f"the server sent a message of {kind=} and {length=}")
                     self.required_bytes = length + 1
@@ -371,19 +375,21 @@ class Backend(Connection):
                 if kind == COMMAND_COMPLETE:
                     if length > 4 and data[offset + HEADER_BYTES] in _INSPECTED_TAG_INITIALS:
                         self._inspect_tag(session, data[offset + HEADER_BYTES : end])
-                elif is_short_message and kind == NOTICE_RESPONSE:
+                elif kind not in _MESSAGE_KINDS:
+                    if self._inspect_reply(session, kind, data, offset, end):
+                        parts.append(data[start:offset])
+                        start = end
+                elif kind == NOTICE_RESPONSE and _is_short_message(kind, length):
                     if _ABANDONED_WAIT_FIELD in data[offset:end] and self._hold_commit(session):
                         break
-                elif is_short_message and kind == NOTIFICATION:
+                elif kind == NOTIFICATION and _is_short_message(kind, length):
                     body = data[offset + HEADER_BYTES : end]
                     parts += data[start:offset], self._build_notification(session, body)
                     start = end
-                elif kind == ERROR_RESPONSE:
-                    if replacement := self._inspect_error(session, data[offset:end]):
-                        parts += data[start:offset], replacement
-                        start = end
-                elif self._inspect_reply(session, kind, data, offset, end):
-                    parts.append(data[start:offset])
+                elif kind == ERROR_RESPONSE and (
+                    replacement := self._inspect_error(session, data[offset:end])
+                ):
+                    parts += data[start:offset], replacement
                     start = end
                 offset = end
         except FatalError as error:
@@ -397,7 +403,8 @@ class Backend(Connection):
         else:
             self.unreceived_bytes = offset - size
         session.send_bytes(b"".join((*parts, data[start:])) if parts else data)
-        session.continue_after_replies(self)
+        if session.buffer or not session.is_pinned:
+            session.continue_after_replies(self)
 
     def _inspect_reply(
         self, session: "Session", kind: int, data: bytes, offset: int, end: int

@@ -20,6 +20,13 @@ MIN_BACKEND_AGE_SECONDS = 0.1
 A replacement costs the server about 11 ms of CPU time, and a reset 0.1 ms.
 """
 RECLAIM_INTERVAL_SECONDS = 0.02
+BURST_GAP_SECONDS = 0.002
+"""A client whose transactions follow each other within this time is in a burst."""
+MAX_TURN_SECONDS = 0.015
+"""While its own pool has a queue, a client in a burst keeps its backend this long.
+
+That delays the queue less than a reset before each transaction would.
+"""
 
 
 class BackendGrant(NamedTuple):
@@ -160,6 +167,8 @@ class Pool:
         self.backends: set[Backend] = set()  # including those that connect or exit
         self.idle_backends: dict[Backend, None] = {}
         self.waiters: deque[_BackendWaiter] = deque()
+        self._reserved_backends: dict[Backend, None] = {}  # idle, but kept for their owners' bursts
+        self._reservation_timer: asyncio.TimerHandle | None = None
 
     def is_unused(self) -> bool:
         return not (self.backends or self.waiters)
@@ -200,9 +209,12 @@ class Pool:
 
     def take_backend(self, backend: Backend) -> None:
         backend.is_pooled = False
-        del self.idle_backends[backend], self.budget.idle_backends[backend]
+        if backend in self._reserved_backends:
+            del self._reserved_backends[backend]
+        else:
+            del self.idle_backends[backend], self.budget.idle_backends[backend]
 
-    def release_backend(self, backend: Backend) -> None:
+    def release_backend(self, backend: Backend, is_in_burst: bool = False) -> None:
         if backend.is_retired:
             return
         backend.released_at = now = get_boot_time()
@@ -211,6 +223,10 @@ class Pool:
             backend.retire()
             return
         budget, backend.is_pooled = self.budget, True
+        if is_in_burst and self.waiters and now - backend.granted_at < MAX_TURN_SECONDS:
+            self._reserved_backends[backend] = None
+            self._reservation_timer = self._reservation_timer or self._start_reservation_timer()
+            return
         self.idle_backends[backend] = budget.idle_backends[backend] = None
         if budget.is_over_quota:
             budget.serve_waiters()
@@ -223,6 +239,18 @@ class Pool:
                 self.serve_first_waiter()
             if backend.is_pooled:
                 budget.serve_waiters()
+
+    def _start_reservation_timer(self) -> asyncio.TimerHandle:
+        return asyncio.get_running_loop().call_later(BURST_GAP_SECONDS, self._end_reservations)
+
+    def _end_reservations(self) -> None:
+        oldest_release = get_boot_time() - BURST_GAP_SECONDS
+        for backend in list(self._reserved_backends):
+            if backend in self._reserved_backends and backend.released_at < oldest_release:
+                self.take_backend(backend)
+                self.release_backend(backend)
+        has_reservations = bool(self._reserved_backends)
+        self._reservation_timer = self._start_reservation_timer() if has_reservations else None
 
     def serve_first_waiter(self) -> bool:
         """Return whether the first waiter has left the queue."""

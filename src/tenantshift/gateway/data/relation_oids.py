@@ -32,22 +32,26 @@ class RelationOids:
     def __init__(self) -> None:
         self.former_oids: set[int] = set()  # from earlier copies of the tenant
         self._current_oids: set[int] = set()
+        self._last_fields = b""  # that `inspect_description` has accepted on this copy
 
     def is_complete(self) -> bool:
         return len(self._current_oids) + len(self.former_oids) < MAX_OID_COUNT
 
     def mark_copy_changed(self) -> None:
         self.former_oids |= self._current_oids
-        self._current_oids = set()
+        self._current_oids, self._last_fields = set(), b""
 
     def inspect_description(self, fields: bytes) -> None:
         """Record the part of a RowDescription after its field count, or raise `FatalError`."""
+        if fields == self._last_fields:
+            return
         is_small = len(fields) <= _MAX_CACHED_DESCRIPTION_BYTES
         oids = (_parse_cached_table_oids if is_small else _parse_table_oids)(fields)
         if not oids <= self._current_oids:
             self._check_oids(oids)
             if self.is_complete():
                 self._current_oids |= oids
+        self._last_fields = fields
 
     def inspect_statement(self, message: bytes) -> None:
         """Raise `FatalError` for a lookup of the columns of a result from before the move."""

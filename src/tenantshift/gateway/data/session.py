@@ -17,6 +17,8 @@ from tenantshift.gateway.data.messages import (
     COPY_DATA,
     COPY_DONE,
     COPY_FAIL,
+    DESCRIBE,
+    EXECUTE,
     FLUSH,
     FUNCTION_CALL,
     HEADER_BYTES,
@@ -35,7 +37,7 @@ from tenantshift.gateway.data.messages import (
     unpack_header,
 )
 from tenantshift.gateway.data.parameters import SessionParameters
-from tenantshift.gateway.data.pools import Pool
+from tenantshift.gateway.data.pools import BURST_GAP_SECONDS, Pool
 from tenantshift.gateway.data.relation_oids import RelationOids
 from tenantshift.gateway.data.session_state import SessionState
 from tenantshift.gateway.data.standby_reads import StandbyReads
@@ -60,6 +62,10 @@ _BATCH_END_KINDS = frozenset((QUERY, SYNC, FUNCTION_CALL))
 _SIMPLE_KINDS = frozenset((QUERY, FUNCTION_CALL))
 _TEXT_KINDS = frozenset((QUERY, PARSE, FUNCTION_CALL))
 _COPY_KINDS = frozenset((COPY_DATA, COPY_DONE, COPY_FAIL))
+_EXECUTION = build_message(EXECUTE, bytes(5)) + SYNC_MESSAGE
+_USUAL_ENDINGS = (build_message(DESCRIBE, b"P\0") + _EXECUTION, _EXECUTION)
+"""Drivers end a batch with these. Only the Sync changes the gateway's state."""
+_MAX_ENDING_BYTES = len(_USUAL_ENDINGS[0])
 
 
 class Session(Connection):
@@ -97,7 +103,8 @@ class Session(Connection):
         self._probed_at = (-1, False)  # its `sent_batch_count`, and whether it was for a move
         self.prepared_at = 0.0  # of a `PREPARE TRANSACTION` that no statement has followed
         self.standby_reads: StandbyReads | None = None  # for a client of `read_only_url`
-        self.transaction_started_at = 0.0
+        self.transaction_started_at = self._released_at = 0.0
+        self._is_in_burst = False
         self.is_admitted = False  # to one transaction during a pause
         self.held_since: float | None = None
         """When the login or the next transaction began to wait."""
@@ -189,7 +196,8 @@ class Session(Connection):
                 self.release_backend()
             else:
                 self._detach_backend(backend)
-                self._pool.release_backend(backend)
+                self._pool.release_backend(backend, self._is_in_burst)
+                self._released_at = backend.released_at
 
     def is_reclaimable(self, is_moving: bool = False) -> bool:
         """Return whether `release_backend` may be called now, and may succeed."""
@@ -462,6 +470,8 @@ class Session(Connection):
                     backend.is_batch_open, backend.last_request_kind = True, kind
                     if kind == CLOSE:
                         backend.sent_close_count += 1
+                    elif size - end <= _MAX_ENDING_BYTES and data[end:] in _USUAL_ENDINGS:
+                        end = size - HEADER_BYTES
                 elif backend.is_batch_open and kind in (COPY_DONE, COPY_FAIL):
                     backend.ended_copy_counts[backend.sent_batch_count] += 1
                 offset = end
@@ -523,14 +533,15 @@ class Session(Connection):
         if self.exchange:
             self._hold_transaction(is_waiting=False)
             return False
+        self.transaction_started_at = now = get_boot_time()
         if backend is None:
+            self._is_in_burst = now - self._released_at < BURST_GAP_SECONDS
             backend = self.last_backend
             if self.task or not (backend and backend.is_pooled and backend.owner is self):
                 backend = None
         reads = self.standby_reads
         if reads and backend and reads.is_misplaced(backend) and self._leave_instance(backend):
             return False
-        self.transaction_started_at = now = get_boot_time()
         if backend is None or backend.target.lease.expiry < now:
             self._hold_transaction(is_waiting=True)
             return False
@@ -588,7 +599,7 @@ class Session(Connection):
             self._release_idle_backend(self.backend)
 
     def _adopt_backend(self, pool: Pool, backend: Backend) -> None:
-        backend.owner, backend.is_clean = self, False
+        backend.owner, backend.is_clean, backend.granted_at = self, False, get_boot_time()
         self._pool, self.last_backend = pool, backend
         self._attach_backend(backend)
         messages = self.parameters.report_differences(backend.parameters)
