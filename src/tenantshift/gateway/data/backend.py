@@ -109,6 +109,16 @@ class BatchReply:
 class Backend(Connection):
     """`key` is equal for backends whose logins are interchangeable."""
 
+    __slots__ = (
+        "_completed_close_count", "_discarded_bytes", "_is_commit_confirmed", "_lease_wait",
+        "_notifications", "_probe_close_counts", "awaited_barrier_kind", "cancel_key",
+        "ended_copy_counts", "exit", "finished_batch_count", "granted_at", "has_failed",
+        "is_batch_open", "is_cancelling", "is_clean", "is_copy_in", "is_count_uncertain",
+        "is_pooled", "is_retired", "key", "last_request_kind", "on_retired", "owner", "parameters",
+        "released_at", "sent_batch_count", "sent_close_count", "session", "started_at", "status",
+        "target", "unreceived_bytes", "unsent_bytes",
+    )  # fmt: skip
+
     def __init__(self, target: TenantTarget, key: Hashable) -> None:
         super().__init__()
         self.target = target

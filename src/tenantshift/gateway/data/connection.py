@@ -24,6 +24,12 @@ class Connection(asyncio.Protocol):
 
     transport: asyncio.Transport
 
+    # Python slows every access to an object with over 30 attributes, unless they are slots.
+    __slots__ = (
+        "__dict__", "__weakref__", "_close_timer", "_input_waiter", "_slices", "buffer",
+        "is_closed", "is_reading", "is_write_blocked", "peer", "required_bytes", "transport",
+    )  # fmt: skip
+
     def __init__(self) -> None:
         self.peer: Connection | None = None
         self.buffer = bytearray()

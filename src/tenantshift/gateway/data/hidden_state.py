@@ -6,6 +6,7 @@ comments, because that covers function bodies, and a spurious name is harmless. 
 compute a name is an obstacle to a transfer. See journal/design/session-transfer.md.
 """
 
+import functools
 import re
 import struct
 
@@ -18,6 +19,7 @@ from tenantshift.gateway.data.sql_text import (
 )
 
 MAX_NAME_COUNT = 1000
+MAX_CACHED_PARSE_BYTES = 4096
 STREAM_OVERLAP_BYTES = 4096
 """The end of each part of a streamed message is scanned again with the next part."""
 
@@ -104,6 +106,12 @@ def _has_keyword(text: bytes) -> bool:
         if keyword in characters:
             return True
     return "e'" in characters and bool(_find_escape_string(text))
+
+
+@functools.lru_cache(maxsize=4096)
+def _is_plain_parse(body: bytes) -> bool:
+    """Applications repeat their parameterized statements."""
+    return not _has_keyword(body.lower())
 
 
 def _read_template(code: bytes, offset: int) -> bytes | None:
@@ -220,6 +228,8 @@ class RequestScanner(TextFindings):
                 self.add_obstacle(_COMPUTED_NAME)
         elif is_streamed:
             self.scan_part(body, is_last=False)
+        elif kind == PARSE and len(body) <= MAX_CACHED_PARSE_BYTES and _is_plain_parse(body):
+            pass
         elif _has_keyword(text := body.lower()) and not self.obstacle:
             query = text.split(b"\0", 2)[kind == PARSE and b"\0" in text]
             if self._scan_query(query, kind == PARSE and bool(_match_query(query))):

@@ -75,6 +75,15 @@ class Session(Connection):
     login: Login
     _pool: Pool  # of `last_backend`
 
+    __slots__ = (
+        "_epoch", "_is_ended", "_is_in_burst", "_is_relaying", "_on_closed", "_on_connected",
+        "_pool", "_probed_at", "_register_cancel_key", "_released_at", "_stalled_since", "backend",
+        "cancel_key", "context", "exchange", "held_since", "is_admitted", "is_greeted", "is_pinned",
+        "last_backend", "login", "obstacle", "parameters", "prepared_at", "prologue",
+        "relation_oids", "standby_reads", "state", "statements", "task", "tenant",
+        "transaction_started_at", "wait_reason",
+    )  # fmt: skip
+
     def __init__(
         self,
         context: Context,
@@ -424,8 +433,8 @@ class Session(Connection):
                 if is_terminated := kind == TERMINATE:
                     break
                 if backend is None or not backend.is_batch_open or backend.is_count_uncertain:
-                    is_held = bool(self.tenant.reports) and self._hold_report(data, offset)
-                    if is_held := is_held or not self._admit_request(kind):
+                    is_report = self.tenant.reports is not None and self._hold_report(data, offset)
+                    if is_held := is_report or not self._admit_request(kind):
                         break
                     backend, scanner = self.backend, self.state and self.state.scanner
                 assert backend

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenantshift.gateway.data import pools, session
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import fetch_value
 
@@ -73,3 +74,34 @@ def test_idle_sessions_give_up_their_backends(start_proxy, limit_name):
     )
     rows = [client.execute(query).fetchone() for client in clients]
     assert rows == [(f"{index + 1}MB", 2) for index in range(5)]
+
+
+def test_client_in_a_burst_keeps_its_backend_for_one_turn(start_proxy, executor, monkeypatch):
+    for module in (pools, session):
+        monkeypatch.setattr(module, "BURST_GAP_SECONDS", 3600)
+    monkeypatch.setattr(pools, "MAX_TURN_SECONDS", 3600)
+    proxy = start_proxy(pool_size=1)
+    tenant = proxy.create_tenant()
+    first, second = proxy.connect(tenant), proxy.connect(tenant)
+    first.execute("BEGIN")
+    queued = executor.submit(fetch_value, second, "SELECT 1")
+    proxy.wait_for_statistic("queued_client_counts", {"db-0": 1})
+    for statement in ("COMMIT", "SELECT", "SELECT"):
+        first.execute(statement)
+    assert not queued.done()
+    monkeypatch.setattr(pools, "MAX_TURN_SECONDS", 0)
+    first.execute("SELECT")
+    assert queued.result(timeout=60) == 1
+
+
+def test_backend_of_an_ended_burst_goes_to_the_queue(start_proxy, executor, monkeypatch):
+    monkeypatch.setattr(session, "BURST_GAP_SECONDS", 3600)
+    monkeypatch.setattr(pools, "MAX_TURN_SECONDS", 3600)
+    proxy = start_proxy(pool_size=1)
+    tenant = proxy.create_tenant()
+    first, second = proxy.connect(tenant), proxy.connect(tenant)
+    first.execute("BEGIN")
+    queued = executor.submit(fetch_value, second, "SELECT 1")
+    proxy.wait_for_statistic("queued_client_counts", {"db-0": 1})
+    first.execute("COMMIT")
+    assert queued.result(timeout=60) == 1
