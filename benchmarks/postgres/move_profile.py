@@ -1,7 +1,8 @@
 """Divides the CPU time of a move from version 15 to 18 by process and by statement.
 
-The tenants are idle and have their own owners. The first two moves create the template and fill
-the agents' caches, and are not counted. Each statement's time is from `log_statement_stats`.
+The tenants are idle and have their own owners. A drain stages them, and a fixed strategy moves
+each at once. The time of the first restore is divided among all. Each statement's time is from
+`log_statement_stats`.
 """
 
 import argparse
@@ -14,10 +15,11 @@ import psycopg
 
 from benchmarks.common import create_parser, start_cluster
 from benchmarks.postgres import tenants
-from benchmarks.postgres.__main__ import create_databases, drain_with_tenantshift, set_fsync
+from benchmarks.postgres.__main__ import STRATEGIES, create_databases, drain_with_tenantshift
 from tenantshift.verification.postgres import PostgresServers
 
-WARM_UP_COUNT = 2
+POLL_INTERVAL_SECONDS = 0.1
+_OPERATION = "/v1/operations/profile"
 VERSIONS = {"source": 15, "target": 18}
 _PROCESS_TITLES = ("checkpointer", "startup", "walreceiver", "walwriter", "background writer")
 _CONTROL_PLANE = re.compile("etcd|orchestrator|gateway|supervisor")
@@ -31,9 +33,9 @@ _STATEMENT_USAGE = re.compile(
 def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__)
     parser.set_defaults(replica_count=2)
-    parser.add_argument("--tenant-count", type=int, default=6)
-    parser.add_argument("--concurrency", type=int, default=2)
-    parser.add_argument("--strategy", choices=("stream", "dump"), default="dump")
+    parser.add_argument("--tenant-count", type=int, default=16)
+    parser.add_argument("--concurrency", type=int, default=4)
+    parser.add_argument("--strategy", choices=STRATEGIES, default="auto")
     parser.add_argument("--differing-schemas", action="store_true")
     parser.add_argument("--statement-count", type=int, default=0, help="to list for each server")
     tenants.add_schema_argument(parser)
@@ -92,34 +94,57 @@ def list_logs(servers: PostgresServers, server: str) -> list[Path]:
     return sorted(servers.cluster.state_directory.rglob(f"{server}-postgres-*.log"))
 
 
-def profile_moves(servers: PostgresServers, arguments: argparse.Namespace) -> None:
-    names = [f"tenant_{index}" for index in range(WARM_UP_COUNT + arguments.tenant_count)]
-    schema = tenants.Schema(arguments.schema_file)
-    create_databases(servers, {n: f"{n}_owner" for n in names}, schema, arguments.differing_schemas)
-    set_fsync(servers, False)
-    servers.cluster.run_json("tenant", "adopt", "--server", "source")
-    drain_with_tenantshift(servers, arguments.strategy, names[:WARM_UP_COUNT])
+class Snapshot:
+    def __init__(self, servers: PostgresServers) -> None:
+        self.time, self.counters = time.monotonic(), read_counters(servers)
+        self.log_sizes = {
+            server: {path: path.stat().st_size for path in list_logs(servers, server)}
+            for server in VERSIONS
+        }
+
+
+def print_profile(title: str, before: Snapshot, after: Snapshot, arguments: argparse.Namespace):
+    count, counters = arguments.tenant_count, Counter(after.counters)
+    counters.subtract(before.counters)
+    counted = [v for k, v in counters.items() if k[0] != "#" and not _CONTROL_PLANE.search(k)]
+    seconds, cpu_seconds = after.time - before.time, sum(counted) / count
+    print(f"== {title}: {seconds:.1f} s; {cpu_seconds:.2f} CPU-s each, without the control plane")
+    values = {k.removeprefix("#"): v / count for k, v in sorted(counters.items())}
+    print(", ".join(f"{name} {value:.2f}" for name, value in values.items() if value >= 0.02))
     for server in VERSIONS if arguments.statement_count else ():
-        statements = "ALTER SYSTEM SET log_statement_stats = on", "SELECT pg_reload_conf()"
-        tenants.execute_statements(servers.get_conninfo(server), *statements)
-    before, started_at = read_counters(servers), time.monotonic()
-    drain_with_tenantshift(servers, arguments.strategy, names[WARM_UP_COUNT:])
-    seconds, counters = time.monotonic() - started_at, read_counters(servers)
-    counters.subtract(before)
-    moves = servers.cluster.create_admin_client().list_items("/v1/moves", include_finished="true")
-    assert not [move["error"] for move in moves if move["error"]], moves
-    count = arguments.tenant_count
-    for server in VERSIONS if arguments.statement_count else ():
-        log = "".join(path.read_text(errors="replace") for path in list_logs(servers, server))
-        statement_seconds, call_counts = sum_statement_seconds(log)
+        log = b"".join(
+            path.read_bytes()[start : after.log_sizes[server][path]]
+            for path, start in before.log_sizes[server].items()
+        )
+        statement_seconds, call_counts = sum_statement_seconds(log.decode(errors="replace"))
         print(f"{server}: {statement_seconds.total() / count * 1000:.0f} ms in statements")
         for key, value in statement_seconds.most_common(arguments.statement_count):
             print(f"{value / count * 1000:6.0f} ms {call_counts[key] / count:6.1f} calls  {key}")
-    for name, value in sorted(counters.items()):
-        if value / count >= 0.01:
-            print(f"{value / count:8.2f}  {name.removeprefix('#')}")
-    counted = [v for k, v in counters.items() if k[0] != "#" and not _CONTROL_PLANE.search(k)]
-    print(f"{seconds:.1f} s; without the control plane: {sum(counted) / count:.2f} CPU-s per move")
+
+
+def profile_moves(servers: PostgresServers, arguments: argparse.Namespace) -> None:
+    names = [f"tenant_{index}" for index in range(arguments.tenant_count)]
+    schema, admin = tenants.Schema(arguments.schema_file), servers.cluster.create_admin_client()
+    create_databases(servers, {n: f"{n}_owner" for n in names}, schema, arguments.differing_schemas)
+    servers.cluster.run_json("tenant", "adopt", "--server", "source")
+    for server in VERSIONS:
+        tenants.execute_statements(servers.get_conninfo(server), "ALTER SYSTEM RESET fsync")
+        tenants.execute_statements(servers.get_conninfo(server), "SELECT pg_reload_conf()")
+    started, staged = Snapshot(servers), None
+    if arguments.strategy == "auto":
+        admin.send_request("PUT", _OPERATION, {"kind": "drain", "servers": ["source"]})
+        while not (view := admin.send_request("GET", _OPERATION))["finished_at"]:
+            if not staged and view.get("staging_phases", {}).get("target") == "cutting_over":
+                staged = Snapshot(servers)
+            time.sleep(POLL_INTERVAL_SECONDS)
+    else:
+        drain_with_tenantshift(servers, arguments.strategy, names)
+    finished = Snapshot(servers)
+    moves = admin.list_items("/v1/moves", include_finished="true")
+    assert [move["phase"] for move in moves] == ["succeeded"] * len(names), moves
+    if staged:
+        print_profile("staging", started, staged, arguments)
+    print_profile("cutovers" if staged else "moves", staged or started, finished, arguments)
 
 
 def main() -> None:
@@ -131,6 +156,7 @@ def main() -> None:
         [],
         servers=[{"name": name, "postgres_version": version} for name, version in VERSIONS.items()],
         server_defaults={"driver": "postgres", "replica_count": arguments.replica_count, **limits},
+        postgres={"parameters": {"log_statement_stats": "on"} if arguments.statement_count else {}},
     ) as cluster:
         profile_moves(PostgresServers(cluster), arguments)
 

@@ -185,7 +185,7 @@ def create_databases(instance, script, count=2):
 async def read_digest(server, database):
     with contextlib.closing(await server.open_session(database)) as session:
         roles = await read_schema_roles(server, database)
-        return (await FingerprintReader(server).read_fingerprint(session, roles)).digest
+        return await FingerprintReader(server).read_fingerprint(session, roles)
 
 
 async def dump_schema(server, cache, database):
@@ -213,7 +213,7 @@ async def test_each_schema_change_has_its_own_fingerprint(instance, server):
         for change in ["SELECT", *SCHEMA_CHANGES.strip().splitlines(), "SELECT"]:
             statements = "SET LOCAL search_path = public", expand_roles(database, change)
             await session.execute("BEGIN", *statements, "SET LOCAL search_path = pg_catalog")
-            changes_by_digest[(await reader.read_fingerprint(session, roles)).digest].append(change)
+            changes_by_digest[await reader.read_fingerprint(session, roles)].append(change)
             await session.execute("ROLLBACK")
     assert [items for items in changes_by_digest.values() if len(items) > 1] == [["SELECT"] * 2]
 

@@ -49,6 +49,9 @@ SELECT pid, backend_type FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND
     OR backend_type = 'walsender' AND datname IS NULL) IS NOT TRUE
 """
 
+# A backup that began earlier can replay the copy of a template's files, and miss that template.
+_END_BACKUPS = "SELECT pg_terminate_backend(pid) FROM pg_stat_progress_basebackup"
+
 logger = structlog.get_logger()
 
 
@@ -190,6 +193,7 @@ class SyncControl:
         if self._markers.phase is SyncPhase.UNSYNCED:
             async with self._wal_reader.open_own_session() as session:
                 await _run_restartpoint(session, checkpoint_lsn)
+                await session.execute(_END_BACKUPS)
                 await self._apply_settings(session, SyncPhase.SYNCED)
                 await _wait_for_busy_processes(session)
                 await reach_task_failpoint("instance.before_syncfs")

@@ -19,6 +19,9 @@ from tenantshift.protocol.types import CopyId, Footprint, TenantUsage
 MARGIN_FILE_COUNT = 256
 """For the server's own directories and status files, temporary files and new WAL segments."""
 MEASUREMENT_SECONDS_PER_REFRESH = 0.1
+MAX_UNMEASURED_ROW_COUNT = 200
+MAX_UNMEASURED_SECONDS = 60.0
+"""Within both limits, a database is measured again only if its directory has changed."""
 MIN_TRAFFIC_RATE = 10.0
 """Moves are not paced on a server with fewer transactions per second."""
 MIN_TENANT_RATE = 1.0
@@ -34,7 +37,12 @@ SELECT oid,
 FROM pg_database d WHERE {{condition}}
 ON CONFLICT (database_oid) DO UPDATE
     SET file_count = excluded.file_count, size_bytes = excluded.size_bytes
-RETURNING file_count, size_bytes
+RETURNING file_count, size_bytes, statement_timestamp()::text
+"""
+# The time of a file has whole seconds.
+_HAS_NEW_FILES_QUERY = f"""
+SELECT FROM pg_database d, {DATA_DIRECTORIES}, pg_stat_file(parent || '/' || d.oid, true)
+WHERE datname = %s AND modification > %s::timestamptz - interval '2 s'
 """
 _DATABASES_QUERY = """
 WITH dropped AS (
@@ -59,6 +67,9 @@ class _DatabaseUsage:
     session_milliseconds: float = 0.0  # Only a client's backend adds to this, with its counters.
     catchup_count: int = 0  # not yet subtracted, because backends report their counters late
     assumed_rate: float = 0.0
+    measured_at: float = -math.inf
+    measurement_timestamp: str = ""  # by the server's clock
+    unmeasured_row_count: int = 0
     assumed_until: float = -math.inf
 
 
@@ -151,8 +162,11 @@ class UsageTracker:
         else:
             query = _MEASURE_QUERY.format(condition="datname = %s")
             rows = await self._server.fetch_rows(query, name)
-        for row in rows:
-            self._set_footprint(name, Footprint(*row))
+        for file_count, size_bytes, timestamp in rows:
+            self._set_footprint(name, Footprint(file_count, size_bytes))
+            database = self._databases[name]
+            database.measured_at, database.measurement_timestamp = self._get_time(), timestamp
+            database.unmeasured_row_count = 0
             self._changed_during_refresh.add(name)
         return self.get_footprint(name)
 
@@ -198,7 +212,25 @@ class UsageTracker:
         self._outdated[self._rotation.popleft()] = None
         deadline = self._get_time() + MEASUREMENT_SECONDS_PER_REFRESH
         while self._outdated and self._get_time() < deadline:
-            await self.measure_database(next(iter(self._outdated)))
+            name = next(iter(self._outdated))
+            del self._outdated[name]
+            if await self._may_have_changed(name):
+                await self.measure_database(name)
+
+    async def _may_have_changed(self, name: str) -> bool:
+        """Measuring reads the status of every file."""
+        database = self._databases.get(name)
+        return (
+            database is None
+            or database.unmeasured_row_count > MAX_UNMEASURED_ROW_COUNT
+            or self._get_time() - database.measured_at > MAX_UNMEASURED_SECONDS
+            or has_invalid_bytes(name)
+            or bool(
+                await self._server.fetch_rows(
+                    _HAS_NEW_FILES_QUERY, name, database.measurement_timestamp
+                )
+            )
+        )
 
     def _update_database(
         self,
@@ -221,6 +253,7 @@ class UsageTracker:
             database.catchup_count = max(0, -request_count)
             database.writes.count += max(0, row_count - database.counters[1])
             if row_count != database.counters[1]:
+                database.unmeasured_row_count += abs(row_count - database.counters[1])
                 self._outdated[name] = None
         database.session_milliseconds = session_milliseconds
         is_reserved = name in self.reserved_databases  # The copy's own writes are not load.

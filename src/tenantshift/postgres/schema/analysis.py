@@ -1,6 +1,7 @@
 """Analyzes a source's schema once for all databases that have its fingerprint."""
 
 import asyncio
+import hashlib
 from collections import ChainMap, OrderedDict
 from collections.abc import Hashable
 from typing import Any, NamedTuple
@@ -15,7 +16,7 @@ from tenantshift.postgres.schema.definition import (
     is_plain_role_name,
 )
 from tenantshift.postgres.schema.features import read_required_features
-from tenantshift.postgres.schema.fingerprint import CatalogFingerprint, FingerprintReader
+from tenantshift.postgres.schema.fingerprint import FingerprintReader
 from tenantshift.postgres.schema.inventory import (
     SchemaInventory,
     read_inventory,
@@ -24,6 +25,7 @@ from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.reference_systems import build_reference_system_scripts
 from tenantshift.postgres.schema.schema_roles import SchemaRole
 from tenantshift.postgres.schema.stamp import (
+    SchemaStamp,
     build_write_queries,
     check_schema_stamp,
     read_schema_stamp,
@@ -34,6 +36,23 @@ from tenantshift.postgres.sql.session import SqlSession
 
 MAX_CACHED_SCHEMA_COUNT = 16
 """The analysis of 600 tables takes about 5 MB."""
+
+MAX_CACHED_FINGERPRINT_COUNT = 10_000
+
+# What a fingerprint covers and a stamp does not.
+_CONTEXT_QUERY = """
+SELECT oid, current_setting('client_encoding'),
+    ARRAY(SELECT concat(oid, ' ', rolname) FROM pg_authid WHERE rolsuper ORDER BY 1),
+    ARRAY(SELECT concat(oid, ' ', spcname) FROM pg_tablespace ORDER BY 1),
+    ARRAY(SELECT oid FROM pg_class WHERE NOT relispopulated ORDER BY 1)
+FROM pg_database WHERE datname = current_database()
+"""
+_TABLE_OIDS_QUERY = """
+SELECT format('%I.%I', nspname, relname), c.oid
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'm')
+"""
+_IS_INCOMPLETE = "is incomplete"
+"""A key among shared results. The next analysis then reads its fingerprint, so it can add some."""
 
 Results = dict[Hashable, Any]
 
@@ -47,21 +66,37 @@ class _Dump(NamedTuple):
 class SchemaCache:
     def __init__(self, server: PostgresServer) -> None:
         self._server = server
-        self._fingerprints = FingerprintReader(server)
-        self._results = OrderedDict[bytes, Results]()
+        self._reader = FingerprintReader(server)
+        self._results = OrderedDict[bytes, Results]()  # by fingerprint
+        self._fingerprints = OrderedDict[bytes, bytes]()  # by a hash of a database's stamp
 
     async def begin_analysis(
         self, session: SqlSession, roles: list[SchemaRole]
     ) -> "SchemaAnalysis":
-        """`session` has a snapshot, whose schema the analysis describes."""
-        fingerprint = await self._fingerprints.read_fingerprint(session, roles)
-        results = self._results.setdefault(fingerprint.digest, {})
-        self._results.move_to_end(fingerprint.digest)
-        if len(self._results) > MAX_CACHED_SCHEMA_COUNT:
-            self._results.popitem(last=False)
-        analysis = SchemaAnalysis(self._server, session, roles, fingerprint, results)
-        await analysis.read_baseline()
+        """`session` has a snapshot, whose schema the analysis describes.
+
+        A database whose stamp has not changed since its last analysis keeps its fingerprint.
+        """
+        stamp = await read_schema_stamp(session)
+        context = await session.fetch_rows(_CONTEXT_QUERY)
+        key = hashlib.sha256(repr((stamp.values, roles, context)).encode()).digest()
+        fingerprint = self._fingerprints.get(key, b"")
+        is_proven = _IS_INCOMPLETE in self._results.get(fingerprint, {_IS_INCOMPLETE: True})
+        if is_proven:
+            fingerprint = await self._reader.read_fingerprint(session, roles)
+        results = self._results.get(fingerprint, {})
+        _store_bounded(self._results, fingerprint, results, MAX_CACHED_SCHEMA_COUNT)
+        _store_bounded(self._fingerprints, key, fingerprint, MAX_CACHED_FINGERPRINT_COUNT)
+        analysis = SchemaAnalysis(self._server, session, roles, stamp, results, is_proven)
+        await analysis.read_writes()
         return analysis
+
+
+def _store_bounded(cache: OrderedDict[bytes, Any], key: bytes, value: object, count: int) -> None:
+    cache[key] = value
+    cache.move_to_end(key)
+    if len(cache) > count:
+        cache.popitem(last=False)
 
 
 class SchemaAnalysis:
@@ -76,13 +111,16 @@ class SchemaAnalysis:
         server: PostgresServer,
         session: SqlSession,
         roles: list[SchemaRole],
-        fingerprint: CatalogFingerprint,
+        stamp: SchemaStamp,
         shared_results: Results,
+        is_proven: bool,
     ) -> None:
+        """Without `is_proven`, only a stamp identifies the schema, and a tenant could forge one."""
         self._server = server
         self._session = session
         self.roles = roles
-        self.fingerprint = fingerprint
+        self.stamp = stamp
+        self._is_proven = is_proven
         self._shared_results = shared_results
         self._own_results: Results = {}
         self._results = ChainMap(self._own_results, shared_results)
@@ -92,13 +130,12 @@ class SchemaAnalysis:
         """Have `fetch_schema_rows` of `session`, which is on the same database, use the cache."""
         session.schema_results = self._results
 
-    async def read_baseline(self) -> None:
+    async def read_writes(self) -> None:
         session = self._session
         xid = await session.fetch_value("SELECT pg_snapshot_xmin(pg_current_snapshot())::xid")
         self._write_queries = build_write_queries(xid)
         self._initial_writes = await session.evaluate_queries(self._write_queries)
         self._checked_writes = self._initial_writes
-        self.stamp = await read_schema_stamp(session)
 
     async def read_inventory(self) -> SchemaInventory:
         """The first call needs the snapshot."""
@@ -111,11 +148,10 @@ class SchemaAnalysis:
         """Return the tables without their sizes. `session` has the same snapshot."""
         if "tables" not in self._results:
             await session.execute("SAVEPOINT catalogs")  # Listing partitions locks them.
-            self._results["tables"] = await read_tables(session), self.fingerprint.oids
+            self._results["tables"] = await read_tables(session)
             await session.execute("ROLLBACK TO catalogs", "RELEASE catalogs")
-        tables, oids = self._results["tables"]
-        own_oids = dict(zip(oids, self.fingerprint.oids, strict=True))
-        return {name: replace(table, oid=own_oids[table.oid]) for name, table in tables.items()}
+        oids = dict(await session.fetch_rows(_TABLE_OIDS_QUERY))
+        return {name: replace(t, oid=oids[name]) for name, t in self._results["tables"].items()}
 
     async def read_definition(
         self, snapshot: str, properties: DatabaseProperties, *dump_options: str
@@ -151,7 +187,16 @@ class SchemaAnalysis:
         session, completed_results = self._session, dict(self._own_results)
         writes = await session.evaluate_queries(self._write_queries)
         if writes == self._initial_writes:
-            self._shared_results.update(completed_results)
+            self._share_results(completed_results)
         elif writes != self._checked_writes:
             await check_schema_stamp(session, self.stamp)
             self._checked_writes = writes
+
+    def _share_results(self, results: Results) -> None:
+        if not results.keys() - self._shared_results.keys():
+            return
+        if self._is_proven:
+            self._shared_results.update(results)
+            self._shared_results.pop(_IS_INCOMPLETE, None)
+        else:
+            self._shared_results[_IS_INCOMPLETE] = True

@@ -13,7 +13,6 @@ import hashlib
 import re
 import sys
 from collections.abc import Container, Mapping, Sequence
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -113,12 +112,6 @@ _OID_FIELD = re.compile(
     rb":(?:\w*(?:id|typeId|type|typ|collation|collOid|opno|op|origtbl|constraint)|\w+ \(o[ \d]*)\Z"
 )
 _MODIFIER_FIELD = re.compile(rb":\w*(?:typmod|typeMod|[tT]ypmods \(i[- \d]*)\Z")
-
-
-class CatalogFingerprint(NamedTuple):
-    digest: bytes
-    oids: list[int]
-    """Of all objects. Corresponding objects of equal schemas have the same index."""
 
 
 def _format_role(role: str) -> str:
@@ -239,9 +232,7 @@ class FingerprintReader:
         self._server = server
         self._query = ""
 
-    async def read_fingerprint(
-        self, session: SqlSession, roles: Sequence[SchemaRole]
-    ) -> CatalogFingerprint:
+    async def read_fingerprint(self, session: SqlSession, roles: Sequence[SchemaRole]) -> bytes:
         """`session` has a snapshot, or nothing else alters its database. This locks no table."""
         if not self._query:
             catalogs = await self._server.fetch_rows(_CATALOGS_QUERY)
@@ -263,4 +254,4 @@ class FingerprintReader:
                 digest.update(b"%d " % len(part) + part)
         if not labeler.is_complete:
             digest.update(repr(roles).encode() + oids.tobytes())
-        return CatalogFingerprint(digest.digest(), oids.tolist())
+        return digest.digest()

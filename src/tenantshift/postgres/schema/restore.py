@@ -137,7 +137,7 @@ class SchemaVerifier:
     ) -> None:
         """Nothing else may alter the session's database."""
         fingerprint = await self._fingerprints.read_fingerprint(session, roles)
-        pair = fingerprint.digest, hashlib.sha256(schema.compressed_inventory).digest()
+        pair = fingerprint, hashlib.sha256(schema.compressed_inventory).digest()
         if pair in self._verified_pairs:
             self._verified_pairs.remove(pair)
         elif difference := await find_different_object(session, roles, schema.get_inventory()):

@@ -94,7 +94,7 @@ storage AS (SELECT * FROM changes WHERE old_oid IN (SELECT opckeytype FROM pg_op
 classes AS (UPDATE pg_opclass SET opckeytype = new_oid FROM storage WHERE opckeytype = old_oid),
 index_columns AS (
     UPDATE pg_attribute SET atttypid = new_oid FROM storage
-    WHERE atttypid = old_oid AND attrelid >= 16384),
+    WHERE EXISTS (TABLE storage) AND atttypid = old_oid AND attrelid >= 16384),
 functions AS (
     UPDATE pg_proc SET
         prorettype = coalesce((SELECT new_oid FROM storage WHERE old_oid = prorettype), prorettype),
@@ -117,9 +117,10 @@ dependencies AS (
               OR refclassid = 'pg_type'::regclass AND refobjid >= 16384) d
     LEFT JOIN changes own ON own.old_oid = id
     LEFT JOIN changes referenced ON referenced.old_oid = referenced_id
-    WHERE ctid = position AND coalesce(own.new_oid, referenced.new_oid) IS NOT NULL),
+    WHERE EXISTS (TABLE changes) AND ctid = position
+        AND coalesce(own.new_oid, referenced.new_oid) IS NOT NULL),
 deleted AS (
-    DELETE FROM pg_type t WHERE oid >= 16384 AND (
+    DELETE FROM pg_type t WHERE EXISTS (TABLE changes) AND oid >= 16384 AND (
         oid IN (SELECT old_oid FROM changes) OR typarray IN (SELECT old_oid FROM changes)
         OR typelem IN (SELECT old_oid FROM changes))
     RETURNING t, oid, typarray, typelem)

@@ -13,7 +13,7 @@ from collections.abc import (
     MutableMapping,
     Sequence,
 )
-from typing import Any
+from typing import Any, TypeVar
 
 import psycopg
 from psycopg import pq
@@ -31,6 +31,8 @@ from tenantshift.runtime.libpq import (
     send_copy_data,
     send_query,
 )
+
+ResultT = TypeVar("ResultT")
 
 COPY_CHUNK_BYTES = 256 << 10
 PACED_COPY_BYTES = 32 << 10
@@ -132,7 +134,7 @@ class SqlSession:
         """Describes the transactions that the latest statement was seen to wait for."""
         self.is_preemptive = False
         self.schema_results: MutableMapping[Hashable, Any] | None = None
-        """The cache of `fetch_schema_rows`."""
+        """The cache of `share_result`."""
         self.cleanup = contextlib.ExitStack()
         """`close` runs its callbacks."""
         self.info = connection.info
@@ -267,16 +269,22 @@ class SqlSession:
             cursor = await self._connection.execute(query, parameters or None)
             return await cursor.fetchall()
 
-    async def fetch_schema_rows(self, query: str) -> list[tuple[Any, ...]]:
-        """Return rows that databases with the same fingerprint share. Do not modify them.
+    async def share_result(
+        self, key: Hashable, compute: Callable[[], Awaitable[ResultT]]
+    ) -> ResultT:
+        """Return a value that databases with the same fingerprint share. Do not modify it.
 
-        They must not depend on OIDs, roles, settings, temporary objects or data.
+        Apart from `key`, it must not depend on OIDs, roles, settings, temporary objects or data.
         """
         results = {} if self.schema_results is None else self.schema_results
-        if query not in results:
-            results[query] = await self.fetch_rows(query)
-        rows: list[tuple[Any, ...]] = results[query]
-        return rows
+        if key not in results:
+            results[key] = await compute()
+        result: ResultT = results[key]
+        return result
+
+    async def fetch_schema_rows(self, query: str) -> list[tuple[Any, ...]]:
+        """Like `fetch_rows`, under the rules of `share_result`."""
+        return await self.share_result(query, lambda: self.fetch_rows(query))
 
     async def fetch_value(self, query: str, *parameters: object) -> Any:
         """Return the first column of the first row, or None."""

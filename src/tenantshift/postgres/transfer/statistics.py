@@ -52,24 +52,29 @@ WITH copied AS (
     SELECT id FROM unnest('{{{}}}'::oid[]) own,
         LATERAL (SELECT own UNION SELECT pg_partition_ancestors(own)) tree(id)
     UNION SELECT oid FROM pg_class WHERE relkind = 'f'),
-relations AS (
-    SELECT c.*, coalesce(indrelid, c.oid) AS table_oid, format('%I.%I', nspname, relname) AS name
-    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    LEFT JOIN pg_index ON indexrelid = c.oid
-    WHERE c.oid >= 16384 AND coalesce(indrelid, c.oid) IN (TABLE copied))
+relations AS MATERIALIZED (
+    SELECT c.oid, c.relkind, c.relpages, c.reltuples, c.relispopulated, t.oid AS table_oid,
+        format('%I.%I', nspname, c.relname) AS name,
+        format('%I.%I', nspname, t.relname) AS table_name
+    FROM copied JOIN pg_class t ON t.oid = id JOIN pg_namespace n ON n.oid = t.relnamespace,
+        LATERAL (SELECT id UNION ALL SELECT indexrelid FROM pg_index
+                 WHERE indrelid = id AND indexprs IS NOT NULL) parts(oid),
+        LATERAL (SELECT * FROM pg_class WHERE oid = parts.oid OFFSET 0) c
+    WHERE id >= 16384)
 """
 
 _COLUMNS_QUERY = f"""
-SELECT t.name, json_build_object(
-    'relation', c.name, 'name', CASE WHEN c.oid = t.oid THEN attname END,
+SELECT table_name, json_build_object(
+    'relation', c.name, 'name', CASE WHEN c.oid = table_oid THEN attname END,
     'number', staattnum, 'stainherit', stainherit, 'stanullfrac', stanullfrac,
     'stawidth', stawidth, 'stadistinct', stadistinct,
     {_join_slots("'stakind#', stakind#, 'staop#', staop#::regoperator")},
     {_join_slots("'stacoll#', stacoll#::regcollation, 'stanumbers#', stanumbers#::text")},
     {_join_slots("'stavalues#', stavalues#::text")})::text
-FROM pg_statistic JOIN relations c ON c.oid = starelid JOIN relations t ON t.oid = c.table_oid
-JOIN pg_attribute ON (attrelid, attnum) = (starelid, staattnum)
-WHERE {_IS_COPYABLE}
+FROM relations c, LATERAL (
+    SELECT s.*, attname FROM pg_statistic s
+    JOIN pg_attribute ON (attrelid, attnum) = (starelid, staattnum)
+    WHERE starelid = c.oid AND {_IS_COPYABLE} OFFSET 0) columns
 """
 _LOAD_STATEMENT = f"""
 WITH RECURSIVE {BASE_TYPES},
@@ -109,8 +114,8 @@ FROM json_each_text({document}) WHERE c.oid = key::regclass
 _ANALYZED_TABLES_QUERY = f"""
 SELECT DISTINCT name FROM relations c JOIN (
     SELECT stxrelid FROM pg_statistic_ext e JOIN pg_statistic_ext_data ON stxoid = e.oid
-    UNION SELECT table_oid FROM pg_statistic JOIN relations r ON r.oid = starelid
-        WHERE NOT ({_IS_COPYABLE})
+    UNION SELECT table_oid FROM relations r WHERE EXISTS (
+        SELECT FROM pg_statistic WHERE starelid = r.oid AND NOT ({_IS_COPYABLE}) OFFSET 0)
     UNION SELECT id FROM unnest('$large'::oid[]) large,
         LATERAL (SELECT large UNION SELECT pg_partition_ancestors(large)) tree(id)
         WHERE NOT EXISTS (SELECT FROM pg_statistic WHERE starelid = id)

@@ -35,6 +35,7 @@ from tenantshift.postgres.schema.schema_roles import (
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.state.names import TEMPLATE_PREFIX
+from tenantshift.postgres.transfer.file_copies import may_copy_files
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.messages import BeginImport
 from tenantshift.protocol.errors import (
@@ -233,6 +234,11 @@ class TemplateCache:
         self, database: str, name: str, step: BeginImport, options: str = ""
     ) -> None:
         statement = f"{step.properties.build_create_statement(database, name)} {options}"
+        if await may_copy_files(self._server, self._ledger):
+            await self._run_creation(f"{statement} STRATEGY FILE_COPY")
+            if await may_copy_files(self._server, self._ledger):
+                return
+            await self._usage.drop_database(database)
         await self._run_creation(statement)
 
     async def _run_creation(self, statement: str) -> None:
@@ -296,6 +302,8 @@ class TemplateCache:
             self._last_use_times[name] = asyncio.get_running_loop().time()
 
     async def drop_idle_templates(self, idle_seconds: float | None = None) -> None:
+        if self._ledger.state.is_unsynced:  # A replay may need them: see `may_copy_files`.
+            return
         if idle_seconds is None:
             is_busy = self._usage.has_traffic()
             idle_seconds = BUSY_SERVER_IDLE_TIMEOUT_SECONDS if is_busy else IDLE_TIMEOUT_SECONDS
@@ -421,6 +429,9 @@ class TemplateCache:
         entries = schema.get_entries(self._server.major_version)
         base = await asyncio.to_thread(PatchBase, entries)
         with self._usage.count_pending_files(step.footprint):
+            await Fence(self._server, database).terminate_sessions()
+            async with self._open_paced_session(database) as session:
+                await session.execute("SELECT pg_stat_reset()")  # Autovacuum then ignores it.
             await Fence(self._server, database).terminate_sessions()
             await self._rename_database(database, name, template_name=name)
             role_oids = [role.oid for role in roles]

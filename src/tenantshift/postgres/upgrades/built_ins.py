@@ -3,6 +3,7 @@
 import re
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
+from weakref import WeakKeyDictionary
 
 import msgspec
 from msgspec import Struct
@@ -114,9 +115,17 @@ class NameUses(Struct, frozen=True):
         return own_names | self.mentions.keys() | self.configured_settings
 
 
-async def _read_built_ins(server: PostgresServer, names: Collection[str]) -> BuiltIns:
-    (document,) = await server.fetch_column(_BUILT_INS_QUERY, list(names))
-    return msgspec.json.decode(document, type=BuiltIns)
+_latest_built_ins = WeakKeyDictionary[PostgresServer, tuple[set[str], BuiltIns]]()
+
+
+async def _read_built_ins(server: PostgresServer, names: set[str]) -> BuiltIns:
+    """Consecutive databases usually have the same names."""
+    known_names, built_ins = _latest_built_ins.get(server, (None, None))
+    if built_ins is None or known_names != names:
+        (document,) = await server.fetch_column(_BUILT_INS_QUERY, list(names))
+        built_ins = msgspec.json.decode(document, type=BuiltIns)
+        _latest_built_ins[server] = names, built_ins
+    return built_ins
 
 
 async def read_name_uses(
@@ -125,11 +134,11 @@ async def read_name_uses(
     """`settings` has the `name=value` items that the database's sessions can start with."""
     routines = {
         name: msgspec.json.decode(document, type=list[Routine])
-        for name, document in await session.fetch_schema_rows(_OWN_ROUTINES_QUERY)
+        for name, document in await session.fetch_rows(_OWN_ROUTINES_QUERY)
     }
     uses = NameUses(
         routines,
-        await session.fetch_schema_rows(_OWN_NAMES_QUERY),
+        await session.fetch_rows(_OWN_NAMES_QUERY),
         {name.text: code.subject for code in texts for name in code.names},
         {name.text: code.subject for code in texts for name in _list_identifiers(code)},
         {name.text: code.subject for code in texts for name in code.names if name.is_call},

@@ -22,6 +22,6 @@ class CodeText(NamedTuple):
 async def read_code_texts(session: SqlSession) -> list[CodeText]:
     """Printing a definition locks its relations until the transaction ends."""
     encoding = session.info.encoding
-    rows = await session.fetch_schema_rows(_QUERY)
+    rows = await session.fetch_rows(_QUERY)
     texts = [(subject, remove_comments(data.decode(encoding, "replace"))) for subject, data in rows]
     return [CodeText(subject, text, find_names(text)) for subject, text in texts]

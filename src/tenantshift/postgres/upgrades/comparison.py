@@ -51,9 +51,10 @@ async def plan_upgrade(
     accepted_names = await read_accepted_differences(session)
     values = (await read_owner_settings(server, session.info.dbname, session)).statement_values
     defaults, search_path = await server.read_default_settings(), values["search_path"]
-    texts = await read_code_texts(session)
-    statements, differences = await plan_release_changes(
-        session, target_version, texts, accepted_names
+    texts = await session.share_result("code texts", lambda: read_code_texts(session))
+    statements, differences = await session.share_result(
+        ("release changes", target_version, frozenset(accepted_names)),
+        lambda: plan_release_changes(session, target_version, texts, accepted_names),
     )
     await session.execute("BEGIN")
     path_statements, path_differences = await plan_path_changes(
@@ -63,7 +64,10 @@ async def plan_upgrade(
     sampler = TextSampler(server, session.info.encoding)
     configuration = (defaults | values)["default_text_search_config"]
     await sampler.read_catalogs(session, target_version, configuration, accepted_names)
-    names = await read_name_uses(server, session, texts, settings)
+    names = await session.share_result(
+        ("name uses", frozenset(item.partition("=")[0] for item in settings)),
+        lambda: read_name_uses(server, session, texts, settings),
+    )
     errors = await validate_function_bodies(session, search_path)
     zones = list_time_zones(settings, defaults)
     plan = UpgradePlan(
