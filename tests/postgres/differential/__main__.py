@@ -18,6 +18,8 @@ from tenantshift.verification.cluster import (
 )
 from tests.postgres.differential.comparison import DifferentialFleet, ScenarioResult, build_fleet
 
+_COPY_EVENT = re.compile(r'"event": "(schema_change_followed|import_patch\w+|import_started_over)"')
+
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
@@ -25,19 +27,28 @@ def parse_arguments():
     parser.add_argument("--count", type=int, default=20)
     parser.add_argument("--versions", type=int, nargs=2, default=(15, 15), metavar="MAJOR")
     parser.add_argument("--concurrency", type=int, default=2, help="seeds at a time on one fleet")
+    parser.add_argument("--staged", action="store_true", help="move those together, in a drain")
     parser.add_argument("--executable", type=Path, default=DEFAULT_EXECUTABLE, help="under test")
     parser.add_argument("--output", type=Path, help="append one JSON line per seed to this file")
     return parser.parse_args()
 
 
-def check_seed(fleet, seed, output_path):
+def check_seeds(fleet, seeds, arguments):
     try:
-        result = fleet.check_seed(seed)
+        results = (
+            fleet.check_staged_seeds(seeds) if arguments.staged else [fleet.check_seed(*seeds)]
+        )
     except Exception:
-        result = ScenarioResult(seed, "", [], False, differences=[traceback.format_exc()])
+        results = [ScenarioResult(seeds[0], "", [], False, differences=[traceback.format_exc()])]
+    return [report_result(result, arguments.output) for result in results]
+
+
+def report_result(result, output_path):
     lines = result.differences[:5] + ([] if result.may_be_refused else result.refusals[:1])
     for line in lines:
-        print(f"seed={seed} strategy={result.strategy} is_moved={result.is_moved}: {line}")
+        print(
+            f"seed={result.seed} {result.strategy} is_moved={result.is_moved}: {line}", flush=True
+        )
     if output_path:
         with output_path.open("a") as file:
             file.write(json.dumps(dataclasses.asdict(result)) + "\n")
@@ -50,10 +61,17 @@ def main():
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with (
         LocalCluster(directory, build_fleet(*arguments.versions), arguments.executable) as cluster,
-        ThreadPoolExecutor(arguments.concurrency) as executor,
+        ThreadPoolExecutor(1 if arguments.staged else arguments.concurrency) as executor,
     ):
         fleet = DifferentialFleet(cluster, arguments.versions[0])
-        results = list(executor.map(lambda seed: check_seed(fleet, seed, arguments.output), seeds))
+        size = arguments.concurrency if arguments.staged else 1
+        groups = [seeds[start : start + size] for start in range(0, len(seeds), size)]
+        outcomes = executor.map(lambda group: check_seeds(fleet, group, arguments), groups)
+        results = [result for outcome in outcomes for result in outcome]
+    for name in ("write_count", "migration_count", "interruption_count"):
+        print(f"{name}={sum(getattr(result, name) for result in results)}")
+    logs = "".join(path.read_text(errors="replace") for path in directory.rglob("*-[01].log"))
+    print(dict(Counter(_COPY_EVENT.findall(logs))))
     refusals = (re.sub(r"\d+", "N", text)[:160] for item in results for text in item.refusals)
     for cause, count in Counter(refusals).most_common():
         print(f"{count} refusals: {cause}")

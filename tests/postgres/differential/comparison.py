@@ -20,14 +20,23 @@ from tests.postgres.differential.database import (
     open_connection,
     run_transaction,
 )
+from tests.postgres.differential.migrations import MigrationGenerator
 from tests.postgres.differential.scenario import Scenario
 
 SOURCE, TARGET, REFERENCE = "source", "target", "reference"
 WRITER_COUNT = 2
+DRAIN_TIMEOUT_SECONDS = 600
 WRITE_INTERVAL_SECONDS = 0.01
 MAX_WRITE_COUNT = 3000
 MAX_MOVE_ATTEMPTS = 2
+MIGRATION_PROBABILITY = 0.03
+"""For each write, so that a writer's migrations are spread over the first seconds of the move."""
+MAX_INTERRUPTION_DELAY_SECONDS = 1.5
 MAX_DIFFERENCE_LENGTH = 400
+
+_END_SESSIONS = """
+SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+WHERE datname ~ %s AND starts_with(application_name, 'tenantshift-agent')"""
 
 
 def build_fleet(source_version, target_version):
@@ -50,6 +59,8 @@ class ScenarioResult:
     may_be_refused: bool
     is_moved: bool = False
     write_count: int = 0
+    migration_count: int = 0
+    interruption_count: int = 0
     reconnection_count: int = 0
     first_table_oid: int = 0
     refusals: list[str] = dataclasses.field(default_factory=list)
@@ -75,7 +86,14 @@ class _FeatureWriter:
         self._connection = database.connect_as()
         self._type_oids = list_type_oids(self._connection)
         self.writes = []
-        self.reconnection_count = 0
+        self.reconnection_count = self.migration_count = 0
+        self._migration_rng = random.Random(f"migrations {scenario.seed} {prefixes}")
+        self._migrations = {
+            prefix: MigrationGenerator(
+                self._migration_rng, scenario.features[prefix], scenario.marker_path
+            )
+            for prefix in prefixes
+        }
 
     def _call_with_reconnection(self, function):
         """A move may end a connection only between transactions, so a repetition is exact."""
@@ -89,7 +107,12 @@ class _FeatureWriter:
 
     def write_once(self):
         prefix = self._rng.choice(self._prefixes)
-        sql = self._scenario.features[prefix].generate_write(self._rng)
+        may_migrate = self.migration_count < self._scenario.migration_count
+        if may_migrate and self._migration_rng.random() < MIGRATION_PROBABILITY:
+            self.migration_count += 1
+            sql = self._migrations[prefix].generate_migration()
+        else:
+            sql = self._scenario.features[prefix].generate_write(self._rng)
         sql = self._scenario.expand_sql(prefix, sql)
         outcome = self._call_with_reconnection(lambda connection: run_transaction(connection, sql))
         self.writes.append((sql, outcome))
@@ -100,7 +123,7 @@ class _FeatureWriter:
 
     def has_stale_type_oids(self):
         type_oids = self._call_with_reconnection(list_type_oids)
-        return self._type_oids not in (None, type_oids)
+        return self._type_oids is not None and not self._type_oids <= type_oids
 
     def close(self):
         self._connection.close()
@@ -116,8 +139,36 @@ class DifferentialFleet:
         self._marker_directory = cluster.directory / "markers"
         self._marker_directory.mkdir()
         self._marker_directory.chmod(0o777)
+        self._restart_lock = threading.Lock()
 
-    def check_seed(self, seed, generators=None, alter_tenant=None):
+    def check_staged_seeds(self, seeds):
+        """Move all tenants in one drain, which stages them. No other seed may run meanwhile."""
+        path = f"/v1/operations/{uuid.uuid4().hex}"
+        spec = {"kind": "drain", "servers": [SOURCE]}
+        barrier = threading.Barrier(len(seeds), lambda: self._send_request("PUT", path, spec))
+
+        def run_drain(scenario):
+            barrier.wait(DRAIN_TIMEOUT_SECONDS)
+            return self._wait_for_operation(path)
+
+        wait_until(lambda: not self._list_databases(TARGET), "the target is empty", 120)
+        self._cluster.run_json("cordon", REFERENCE)
+        try:
+            with ThreadPoolExecutor(len(seeds)) as executor:
+                results = list(
+                    executor.map(lambda s: self.check_seed(s, run_move=run_drain), seeds)
+                )
+        finally:
+            self._cluster.run_json("uncordon", SOURCE)
+        if not self._send_request("GET", path)["staged_move_count"]:
+            results[0].differences.append("the drain has staged no copy")
+        return results
+
+    def _list_databases(self, server):
+        with open_connection(self._servers.get_conninfo(server)) as connection:
+            return connection.execute("SELECT FROM pg_database WHERE datname ~ '^seed'").fetchall()
+
+    def check_seed(self, seed, generators=None, alter_tenant=None, run_move=None):
         """`alter_tenant` is called with the moved database before the comparison."""
         scenario = Scenario(seed, self._source_version, self._marker_directory, generators)
         result = ScenarioResult(
@@ -128,7 +179,7 @@ class DifferentialFleet:
         tenant.create_database()
         reference.create_database()
         self._adopt_tenant(scenario, tenant)
-        writes = self._move_under_writes(scenario, tenant, result)
+        writes = self._move_under_writes(scenario, tenant, result, run_move)
         if result.is_moved:
             tenant.superuser_conninfo = self._servers.get_conninfo(TARGET)
             result.first_table_oid = tenant.find_first_table_oid()
@@ -163,29 +214,51 @@ class DifferentialFleet:
         path = f"/v1/operations/{uuid.uuid4().hex}"
         spec = {"tenant": scenario.tenant, "target": TARGET, "strategy": scenario.strategy}
         self._send_request("PUT", path, {"kind": "move", **spec})
+        return self._wait_for_operation(path)
 
+    def _wait_for_operation(self, path):
         def find_ended_operation():
             operation = self._send_request("GET", path)
             return operation if operation["state"] in ("succeeded", "failed") else None
 
-        operation = wait_until(find_ended_operation, f"the move of {scenario.tenant} ends", 600)
+        operation = wait_until(find_ended_operation, f"{path} ends", DRAIN_TIMEOUT_SECONDS)
         return None if operation["state"] == "succeeded" else operation["blocked_reason"]
 
-    def _move_under_writes(self, scenario, tenant, result):
+    def _interrupt_move(self, scenario, result, is_stopped):
+        """Each interruption waits until an agent has a session on the tenant's database."""
+        rng = random.Random(f"interruptions {scenario.seed}")
+        for interruption in scenario.interruptions:
+            server, kind = interruption.split()
+            if is_stopped.wait(rng.random() * MAX_INTERRUPTION_DELAY_SECONDS):
+                return
+            if kind == "agent":
+                with self._restart_lock:
+                    for index in range(2):
+                        self._cluster.get_process(f"{server}-{index}").kill()
+                    self._cluster.start()
+                result.interruption_count += 1
+                continue
+            with open_connection(self._servers.get_conninfo(server)) as connection:
+                while not is_stopped.wait(WRITE_INTERVAL_SECONDS):
+                    if connection.execute(_END_SESSIONS, [rf"^{scenario.tenant}\M"]).fetchone()[0]:
+                        result.interruption_count += 1
+                        break
+
+    def _move_under_writes(self, scenario, tenant, result, run_move):
         prefixes = [name for name, item in scenario.features.items() if item.generate_write]
         shares = filter(None, (prefixes[index::WRITER_COUNT] for index in range(WRITER_COUNT)))
         writers = [_FeatureWriter(scenario, tenant, share) for share in shares]
         is_stopped, is_attempted = threading.Event(), threading.Event()
         if not scenario.has_maintenance:
             is_attempted.set()
-        with ThreadPoolExecutor(WRITER_COUNT + 1) as executor:
+        with ThreadPoolExecutor(WRITER_COUNT + 2) as executor:
             futures = [executor.submit(writer.write_until, is_stopped) for writer in writers]
-            has_migration = any(name.startswith("indirect") for name in scenario.features)
+            interruptions = executor.submit(self._interrupt_move, scenario, result, is_stopped)
             maintenance = executor.submit(tenant.rewrite_tables, is_attempted)
-            max_attempts = MAX_MOVE_ATTEMPTS + scenario.has_maintenance + has_migration
+            max_attempts = 1 if run_move else MAX_MOVE_ATTEMPTS
             try:
                 while not result.is_moved and len(result.refusals) < max_attempts:
-                    if refusal := self._run_move(scenario):
+                    if refusal := (run_move or self._run_move)(scenario):
                         result.refusals.append(refusal)
                     result.is_moved = refusal is None
                     is_attempted.set()
@@ -193,6 +266,7 @@ class DifferentialFleet:
                 is_attempted.set()
                 is_stopped.set()
         maintenance.result()
+        interruptions.result()
         for writer, future in zip(writers, futures, strict=True):
             with contextlib.closing(writer):
                 future.result()
@@ -200,6 +274,7 @@ class DifferentialFleet:
                 if writer.has_stale_type_oids():
                     result.differences.append("type OIDs changed under an open client connection")
             result.reconnection_count += writer.reconnection_count
+            result.migration_count += writer.migration_count
             result.write_count += len(writer.writes)
         return [write for writer in writers for write in writer.writes]
 

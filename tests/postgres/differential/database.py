@@ -18,6 +18,17 @@ SELECT oid::regclass FROM pg_class
 WHERE relkind IN ('r', 'p', 'v', 'm') AND relnamespace = 'public'::regnamespace
 AND pg_get_partition_constraintdef(oid) ~ 'satisfies_hash_partition.*state' IS NOT TRUE"""
 _LIST_SEQUENCES = "SELECT sequencename, last_value, increment_by FROM pg_sequences"
+_DESCRIBE_SCHEMA = """
+SELECT relname, relkind, attname, format_type(atttypid, atttypmod), attnotnull, atthasdef,
+    rank() OVER (PARTITION BY c.oid ORDER BY attnum), c.reloptions, relreplident,
+    obj_description(c.oid, 'pg_class'), has_table_privilege('pg_monitor', c.oid, 'SELECT')
+FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'p', 'v', 'm');
+SELECT indexrelid::regclass, indrelid::regclass, indisunique, indisvalid FROM pg_index
+WHERE indrelid IN (SELECT oid FROM pg_class WHERE relnamespace = 'public'::regnamespace);
+SELECT conname, conrelid::regclass, contype FROM pg_constraint
+WHERE connamespace = 'public'::regnamespace AND contype <> 'n';
+SELECT enumtypid::regtype, enumlabel FROM pg_enum"""
 _LIST_TYPES = """
 SELECT oid, typname FROM pg_type WHERE oid >= 16384 AND typtype IN ('b', 'e', 'r') AND typelem = 0
 """
@@ -71,7 +82,7 @@ def run_transaction(connection, sql, end="COMMIT"):
 
 def list_type_oids(connection):
     """Return what a driver caches for the life of a connection."""
-    return run_transaction(connection, _LIST_TYPES)
+    return set(run_transaction(connection, _LIST_TYPES)[1:-1])
 
 
 class ScenarioDatabase:
@@ -154,6 +165,7 @@ class ScenarioDatabase:
         """Return the outcome of every probe, by description."""
         observations = self.observe_roles()
         with self.connect_as() as connection:
+            observations["schema"] = run_transaction(connection, _DESCRIBE_SCHEMA)
             observations["sequences"] = run_transaction(connection, _LIST_SEQUENCES)
             for (name,) in connection.execute(_LIST_RELATIONS).fetchall():
                 sql = f"{_PLANNER_SETTINGS['sequential scan']}; SELECT * FROM {name}"

@@ -22,6 +22,8 @@ _MIN_VECTOR_VERSION = 17
 FIRST_FAMILY_SEED = 1_000_000
 FAMILY_SIZE = 4
 """From `FIRST_FAMILY_SEED`, this many adjacent seeds have similar schemas, and share a template."""
+FIRST_DISTURBED_SEED = 2_000_000
+"""From this seed, a move also meets migrations, lost sessions and restarts of its agents."""
 
 
 class Scenario:
@@ -31,6 +33,15 @@ class Scenario:
         has_family, tenant_rng = seed >= FIRST_FAMILY_SEED, random.Random(f"tenant {seed}")
         rng = random.Random(seed - seed % FAMILY_SIZE if has_family else seed)
         self.has_maintenance = has_family and tenant_rng.random() < 0.5
+        disturbance_rng = random.Random(f"disturbances {seed}")
+        is_disturbed = seed >= FIRST_DISTURBED_SEED
+        self.migration_count = disturbance_rng.choice([0, 1, 2, 3, 5]) * is_disturbed
+        """For each writer."""
+        self.interruptions = disturbance_rng.choices(
+            ["source sessions", "target sessions", "source agent", "target agent"],
+            [10, 10, 1, 1],
+            k=disturbance_rng.choice([0, 0, 1, 2]) * is_disturbed,
+        )
         self.seed = seed
         self.tenant = f"seed{seed}"
         self.marker_path = marker_directory / self.tenant

@@ -116,7 +116,6 @@ def generate_indirect_reads(context):
         CREATE TABLE @administered (id int PRIMARY KEY, name text);
         CREATE INDEX ON @administered (@fold(name)); GRANT ALL ON @administered TO :tenant_owner;
         INSERT INTO @administered SELECT n, 'A' FROM generate_series(1, 2000) n""",
-        may_be_refused=change is not None,
     )
 
 

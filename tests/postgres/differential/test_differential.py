@@ -5,7 +5,11 @@ import pytest
 from tests.postgres.differential import features
 from tests.postgres.differential.comparison import DifferentialFleet, build_fleet
 from tests.postgres.differential.database import open_connection
-from tests.postgres.differential.scenario import FAMILY_SIZE, FIRST_FAMILY_SEED
+from tests.postgres.differential.scenario import (
+    FAMILY_SIZE,
+    FIRST_DISTURBED_SEED,
+    FIRST_FAMILY_SEED,
+)
 
 
 @pytest.fixture(scope="module", params=[(15, 15), (15, 17), (17, 18)], ids=str)
@@ -26,6 +30,14 @@ def test_tenants_with_similar_schemas_behave_like_their_references(fleet, family
         result = fleet.check_seed(FIRST_FAMILY_SEED + family * FAMILY_SIZE + index)
         assert result.differences == []
         assert result.is_moved or result.may_be_refused, result.refusals
+
+
+@pytest.mark.parametrize("fleet", [(15, 17)], indirect=True, ids=str)
+@pytest.mark.parametrize("index", range(4))
+def test_tenant_behaves_like_reference_after_migrations_and_interruptions(fleet, index):
+    result = fleet.check_seed(FIRST_DISTURBED_SEED + index)
+    assert result.differences == []
+    assert result.is_moved or result.may_be_refused, result.refusals
 
 
 @pytest.mark.parametrize("fleet", [(15, 15)], indirect=True, ids=str)
