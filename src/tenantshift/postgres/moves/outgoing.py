@@ -21,9 +21,13 @@ from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.postgres.state.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.export import ExportContext
 from tenantshift.protocol.commands import FreezePoint
+from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.errors import TransferInterruptedError, UnavailableError
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import MoveParameters
+
+MAX_INTERRUPTION_COUNT = 30
+"""Ends a move whose every transfer makes progress, and then meets another lock or migration."""
 
 
 @dataclass(frozen=True)
@@ -61,6 +65,7 @@ class OutgoingMove:
         """The database's properties at the latest check. The handoff compares them again."""
         self._source: CopySource | None = None
         self._has_failed_check = False
+        self._interruption_count = 0
 
     @contextlib.asynccontextmanager
     async def _end_interrupted_transfer(self) -> AsyncIterator[None]:
@@ -71,6 +76,10 @@ class OutgoingMove:
             await self.wait_for_fence()
             await self.stop_copy()
             self.access = self._build_access()
+            self._interruption_count += 1
+            if self._interruption_count >= MAX_INTERRUPTION_COUNT:
+                message = f"the copy was interrupted {MAX_INTERRUPTION_COUNT} times: {error}"
+                raise RefusedError(message, cause=error.cause) from None
             raise UnavailableError(str(error), cause=error.cause) from None
 
     def _build_access(self) -> AccessExport:

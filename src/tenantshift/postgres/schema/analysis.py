@@ -1,6 +1,7 @@
 """Analyzes a source's schema once for all databases that have its fingerprint."""
 
 import asyncio
+import contextlib
 import hashlib
 from collections import ChainMap, OrderedDict
 from collections.abc import Hashable
@@ -38,6 +39,7 @@ MAX_CACHED_SCHEMA_COUNT = 16
 """The analysis of 600 tables takes about 5 MB."""
 
 MAX_CACHED_FINGERPRINT_COUNT = 10_000
+MAX_DUMP_WAIT_SECONDS = 3.0
 
 # What a fingerprint covers and a stamp does not.
 _CONTEXT_QUERY = """
@@ -51,6 +53,8 @@ _TABLE_OIDS_QUERY = """
 SELECT format('%I.%I', nspname, relname), c.oid
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'm')
 """
+_FIRST_DUMP = "first dump"
+"""A key among shared results, for an event that the first analysis sets when it has ended."""
 _IS_INCOMPLETE = "is incomplete"
 """A key among shared results. The next analysis then reads its fingerprint, so it can add some."""
 
@@ -87,6 +91,12 @@ class SchemaCache:
         results = self._results.get(fingerprint, {})
         _store_bounded(self._results, fingerprint, results, MAX_CACHED_SCHEMA_COUNT)
         _store_bounded(self._fingerprints, key, fingerprint, MAX_CACHED_FINGERPRINT_COUNT)
+        if not results:
+            results[_FIRST_DUMP] = asyncio.Event()
+        else:  # A drain starts several moves at once. A lock can delay the first one.
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(results[_FIRST_DUMP].wait(), MAX_DUMP_WAIT_SECONDS)
+            results[_FIRST_DUMP].set()
         analysis = SchemaAnalysis(self._server, session, roles, stamp, results, is_proven)
         await analysis.read_writes()
         return analysis
@@ -186,6 +196,7 @@ class SchemaAnalysis:
         """
         session, completed_results = self._session, dict(self._own_results)
         writes = await session.evaluate_queries(self._write_queries)
+        self._shared_results[_FIRST_DUMP].set()
         if writes == self._initial_writes:
             self._share_results(completed_results)
         elif writes != self._checked_writes:
