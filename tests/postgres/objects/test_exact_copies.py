@@ -64,17 +64,18 @@ def test_large_objects_survive_a_rewrite_of_their_catalog(servers, versions):
     pair.assert_equal_on_source_version(versions)
 
 
-def test_name_swap_before_the_first_snapshot_rolls_back(servers):
-    pair = create_pair(servers, "".join(SECURED_TABLE.format(f"t{n}") for n in range(120)))
+def test_name_swap_before_the_first_snapshot_arrives(servers, versions):
+    tables = "".join(SECURED_TABLE.format(f"t{n}") for n in range(120))
+    pair = create_pair(servers, f"{tables} INSERT INTO t0 VALUES ('first')")
+    swap = "ALTER TABLE t0 RENAME TO old; ALTER TABLE t1 RENAME TO t0; ALTER TABLE old RENAME TO t1"
     with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as migration:
         migration.execute("BEGIN; LOCK t119")
         operation_id = pair.start_move("dump")
         wait_until(lambda: migration.execute(LOCK_WAIT_QUERY).rowcount, "the move waits")
-        migration.execute(
-            "ALTER TABLE t0 RENAME TO old; ALTER TABLE t1 RENAME TO t0;"
-            "ALTER TABLE old RENAME TO t1; COMMIT"
-        )
-    assert pair.finish_move(operation_id)["phase"] == "rolled_back"
+        migration.execute(f"{swap}; COMMIT")
+    pair.write_to_reference(swap)
+    assert pair.finish_move(operation_id)["phase"] == "succeeded"
+    pair.assert_equal_on_source_version(versions)
 
 
 def commit_during_second_round(servers, pair, strategy, change, statements):
@@ -101,23 +102,22 @@ def commit_during_second_round(servers, pair, strategy, change, statements):
     ],
     ids=["type", "type_and_name", "drop_column", "drop_table"],
 )
-def test_migration_under_a_read_view_succeeds_and_crashes_no_server(servers, statements):
+def test_migration_under_a_read_view_succeeds_and_crashes_no_server(servers, versions, statements):
     rows = "INSERT INTO issue SELECT generate_series(1, 5000); ANALYZE issue"
     pair = create_pair(servers, SECURED_TABLE.format("issue") + rows)
     change = "UPDATE issue SET amount = 1 WHERE id = '7'"
     with open_connection(servers.get_conninfo(SOURCE)) as other_session:
         move = commit_during_second_round(servers, pair, "stream", change, statements)
         other_session.execute("SELECT")
-    assert move["phase"] == "rolled_back"
-    assert "the schema changed" in move["error"]
-    pair.assert_equal()
+    assert move["phase"] == "succeeded", move["error"]
+    pair.assert_equal_on_source_version(versions)
 
 
 def test_read_view_of_a_dropped_table_breaks_no_catalog_query(servers):
     pair = create_pair(servers, SECURED_TABLE.format("issue"))
     with pair.pause_before_freeze("dump") as operation_id:
         pair.write_to_both("DROP TABLE issue\nSELECT max(definition) FROM pg_views")
-    assert "the schema changed" in pair.finish_move(operation_id)["error"]
+    assert pair.finish_move(operation_id)["phase"] == "succeeded"
 
 
 @pytest.mark.parametrize("strategy", ["dump", "stream"])
@@ -189,13 +189,14 @@ def test_comment_on_a_temporary_table_is_no_schema_change(servers):
 
 
 @pytest.mark.parametrize("change", ["ALTER TABLE b ADD c int", "GRANT SELECT ON b TO PUBLIC"])
-def test_rollback_names_the_changed_table_and_not_a_rewritten_one(servers, change):
+def test_change_beside_a_rewritten_table_arrives(servers, versions, change):
     pair = create_pair(
         servers, "CREATE TABLE a (); ALTER TABLE a ADD c int DEFAULT 0; CREATE TABLE b ()"
     )
     with pair.pause_before_freeze("dump") as operation_id:
         pair.write_to_both(f"{change}\nVACUUM FULL a")
-    assert pair.finish_move(operation_id)["error"].endswith("table public.b")
+    assert pair.finish_move(operation_id)["phase"] == "succeeded"
+    pair.assert_equal_on_source_version(versions)
 
 
 def test_rewrite_of_a_table_with_an_added_default_is_no_schema_change(servers):

@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 
+from tenantshift.verification.polling import wait_until
 from tests.postgres.objects.databases import (
     SOURCE,
     TARGET,
@@ -170,3 +171,24 @@ def test_migration_that_adds_an_unsupported_object_is_refused(servers):
     move = pair.finish_move(operation_id)
     assert move["phase"] == "rolled_back" and "WAL positions" in move["error"]
     pair.assert_equal()
+
+
+def test_migration_does_not_wait_for_the_read_of_its_table(servers, versions):
+    """The index makes the source call a function, which waits for the test's advisory lock."""
+    setup = """-- setup
+        CREATE FUNCTION pass_lock(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN $1; END';
+        CREATE TABLE item AS SELECT generate_series(1, 100) AS id;
+        CREATE INDEX ON item (pass_lock(id))"""
+    pair = DatabasePair(servers, parse_case(setup))
+    migration = "ALTER TABLE item ADD note text DEFAULT 'a'"
+    query = "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+    with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as connection:
+        connection.execute("SELECT pg_advisory_lock(1)")
+        operation_id = pair.start_move("stream")
+        reader_pids = wait_until(lambda: connection.execute(query).fetchall(), "the read waits")
+        pair.write_to_both(migration)
+        repeated_pids = wait_until(lambda: connection.execute(query).fetchall(), "it waits again")
+    assert repeated_pids == reader_pids
+    assert pair.finish_move(operation_id)["phase"] == "succeeded"
+    pair.assert_equal_on_source_version(versions)

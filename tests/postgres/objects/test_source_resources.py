@@ -51,7 +51,7 @@ def test_migration_succeeds_although_the_agent_of_its_move_is_paused(servers):
         wait_until(lambda: migration.execute(LONG_WAIT_QUERY).rowcount, "pg_dump waits")
         with agent.keep_paused():
             migration.execute("ALTER TABLE account ADD note text; COMMIT")
-    assert pair.finish_move(operation_id)["phase"] == "rolled_back"
+    assert pair.finish_move(operation_id)["phase"] == "succeeded"
 
 
 def test_migration_succeeds_during_a_dry_run(servers):
@@ -86,7 +86,7 @@ def test_concurrent_index_build_does_not_wait_for_the_first_round(servers, lock_
             query = "SELECT bool_and(indisvalid) FROM pg_index WHERE indrelid = 'issue'::regclass"
             is_built = fetch_value(migration, query)
     phase = pair.finish_move(operation_id)["phase"]
-    assert is_built and phase == "rolled_back"
+    assert is_built and phase == "succeeded"
 
 
 @contextmanager
@@ -113,7 +113,7 @@ def test_migration_with_a_short_lock_timeout_ends_the_first_round(servers):
         open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as migration,
     ):
         wait_until(try_migration, "the migration succeeds")
-    assert "needs an exclusive lock" in pair.finish_move(operation_id)["error"]
+    assert pair.finish_move(operation_id)["phase"] == "succeeded"
 
 
 def test_move_yields_within_the_timeouts_of_a_migration_role(servers):
@@ -177,7 +177,7 @@ def test_rollback_drops_more_read_views_than_the_lock_table_holds(servers):
             connection.execute("".join(f"CREATE SEQUENCE s{start + n};" for n in range(100)))
         with pair.pause_before_freeze("dump") as operation_id:
             assert fetch_value(connection, VIEW_COUNT_QUERY) == 2000
-            connection.execute("CREATE TABLE added ()")
+            connection.execute("CREATE TABLE added (position pg_lsn)")  # No move supports it.
         assert pair.finish_move(operation_id)["phase"] == "rolled_back"
     with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as connection:
         wait_until(lambda: not fetch_value(connection, VIEW_COUNT_QUERY), "the views are dropped")

@@ -150,7 +150,9 @@ class SchemaAnalysis:
     async def read_inventory(self) -> SchemaInventory:
         """The first call needs the snapshot."""
         if "inventory" not in self._results:
+            await self._session.execute("SAVEPOINT inventory")  # Printing a view locks its tables.
             self._results["inventory"] = await read_inventory(self._session, self.roles)
+            await self._session.execute("ROLLBACK TO inventory", "RELEASE inventory")
         inventory: SchemaInventory = self._results["inventory"]
         return inventory
 

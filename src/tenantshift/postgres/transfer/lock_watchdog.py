@@ -2,11 +2,13 @@
 
 PostgreSQL aborts the transaction that notices a deadlock, which can be the application's. It looks
 once, after `deadlock_timeout`. The watchdog acts earlier, and runs on the server, so that a busy or
-paused agent does not delay it.
+paused agent does not delay it. For a migration it first cancels their statements, which the agent
+repeats.
 """
 
 import asyncio
 import contextlib
+import re
 from collections.abc import AsyncIterator
 
 from tenantshift.concurrency.tasks import discard_future
@@ -18,9 +20,14 @@ from tenantshift.protocol.errors import RefusedError, TransferInterruptedError, 
 MIN_BLOCKED_SECONDS = 0.025
 MAX_BLOCKED_SECONDS = 0.5
 POLLS_PER_TIMEOUT = 5
+CANCELLATION_INTERVAL_SECONDS = 0.02
 VERDICT_TIMEOUT_SECONDS = 0.2
 
 _BLOCKED_SQLSTATE = "TS003"
+_CANCELLED_SQLSTATE = "57014"
+_DUMP_CANCELLATION = re.compile(
+    "pg_dump failed: .*(due to user request|terminating connection|server closed the connection)"
+)
 _IS_AGENT = f"starts_with(application_name, '{APPLICATION_NAME}')"
 # Half of the shortest timeout of the database, or of a role that can alter one of its relations.
 # `set_config` gives a value its unit.
@@ -39,35 +46,56 @@ SELECT greatest({MIN_BLOCKED_SECONDS},
     least({MAX_BLOCKED_SECONDS}, min(nullif(extract(epoch FROM value::interval), 0)) / 2))::float8
 FROM timeouts
 """
+# A table's rewrite can be frequent, and waits instead.
+_IS_MIGRATION = (
+    "query ~* '(^|[;/\n])[[:space:]]*(alter|drop|create or replace)[[:space:]]' "
+    "AND query !~* '[[:<:]](truncate|vacuum|refresh|cluster|reindex)[[:>:]]'"
+)
 # A cycle through several of the application's sessions can be noticed by an earlier waiter.
-# CREATE INDEX CONCURRENTLY waits for a snapshot's `virtualxid`.
+# CREATE INDEX CONCURRENTLY waits for a snapshot's `virtualxid`, which no cancellation releases.
 _WATCH = f"""
-DECLARE blocked_pid int; own_pids int[];
+DECLARE blocked record; is_cancelled bool;
 BEGIN
 WHILE EXISTS (SELECT FROM pg_stat_get_activity({{pid}})) LOOP
-    SELECT waiter.pid, ARRAY(SELECT pid FROM pg_stat_get_activity(NULL)
-                             WHERE {_IS_AGENT} AND pid = ANY(blockers))
-    INTO blocked_pid, own_pids
-    FROM (SELECT pid, datid, pg_blocking_pids(pid) FROM pg_stat_get_activity(NULL)
-          WHERE wait_event_type = 'Lock' AND wait_event IN ('relation', 'virtualxid')
-            AND backend_type = 'client backend' AND NOT {_IS_AGENT}
-            AND datid = (SELECT datid FROM pg_stat_get_activity({{pid}})) OFFSET 0
-    ) waiter(pid, datid, blockers), pg_stat_get_activity(NULL) own
-    WHERE own.pid = ANY(blockers) AND own.datid = waiter.datid AND {_IS_AGENT} AND EXISTS (
-        SELECT FROM pg_locks l WHERE NOT granted AND (
-            l.pid = waiter.pid
-                AND waitstart < clock_timestamp() - make_interval(secs => {{timeout}})
-            OR own.wait_event_type = 'Lock' AND l.pid = ANY(pg_blocking_pids(own.pid))))
-    LIMIT 1;
-    IF FOUND THEN
-        PERFORM pg_terminate_backend(unnest(own_pids));
-        RAISE SQLSTATE '{_BLOCKED_SQLSTATE}' USING MESSAGE = blocked_pid;
-    END IF;
-    PERFORM pg_sleep({{timeout}} / {POLLS_PER_TIMEOUT});
+    is_cancelled := false;
+    FOR blocked IN
+        SELECT waiter.pid, array_agg(own.pid) AS own_pids, is_migration, bool_or(EXISTS (
+            SELECT FROM pg_locks l WHERE NOT granted AND (
+                l.pid = waiter.pid AND waitstart < clock_timestamp() - make_interval(secs =>
+                    CASE locktype WHEN 'virtualxid' THEN {{timeout}} / {POLLS_PER_TIMEOUT}
+                    ELSE {{timeout}} END)
+                OR own.wait_event_type = 'Lock' AND NOT is_migration
+                    AND l.pid = ANY(pg_blocking_pids(own.pid))))) AS is_overdue
+        FROM (SELECT pid, datid, pg_blocking_pids(pid), {_IS_MIGRATION}
+              FROM pg_stat_get_activity(NULL)
+              WHERE wait_event_type = 'Lock' AND wait_event IN ('relation', 'virtualxid')
+                AND backend_type = 'client backend' AND NOT {_IS_AGENT}
+                AND datid = (SELECT datid FROM pg_stat_get_activity({{pid}})) OFFSET 0
+        ) waiter(pid, datid, blockers, is_migration), pg_stat_get_activity(NULL) own
+        WHERE own.pid = ANY(blockers) AND own.datid = waiter.datid AND {_IS_AGENT} GROUP BY 1, 3
+    LOOP
+        IF blocked.is_overdue THEN
+            PERFORM pg_terminate_backend(unnest(blocked.own_pids));
+            RAISE SQLSTATE '{_BLOCKED_SQLSTATE}' USING MESSAGE = blocked.pid;
+        ELSIF blocked.is_migration THEN
+            PERFORM pg_cancel_backend(unnest(blocked.own_pids));
+            is_cancelled := true;
+        END IF;
+    END LOOP;
+    PERFORM pg_sleep(least({{timeout}} / {POLLS_PER_TIMEOUT},
+        CASE WHEN is_cancelled THEN {CANCELLATION_INTERVAL_SECONDS} END));
     COMMIT;
 END LOOP;
 END
 """
+
+
+def is_cancellation(error: Exception) -> bool:
+    """Return whether the watchdog or an operator has ended the statement, or that of pg_dump."""
+    sqlstate = error.sqlstate if isinstance(error, SqlError) else None
+    if sqlstate == _CANCELLED_SQLSTATE:
+        return "statement timeout" not in str(error)
+    return isinstance(error, SqlError) and bool(_DUMP_CANCELLATION.match(str(error)))
 
 
 class LockConflictError(TransferInterruptedError):
@@ -119,7 +147,7 @@ async def open_watched_session(
     except (RefusedError, UnavailableError) as error:
         conflict = await watchdog.find_conflict()
         # pg_dump quotes the statement that has exceeded its timeout.
-        if conflict or "LOCK TABLE" in str(error):
+        if conflict or is_cancellation(error) or "LOCK TABLE" in str(error):
             raise UnavailableError(str(conflict or error)) from None
         raise
     finally:

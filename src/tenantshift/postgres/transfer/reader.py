@@ -1,6 +1,6 @@
 """Reads a tenant's relations on the source, without running its code as a superuser."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import (
     AsyncIterator,
     Awaitable,
@@ -44,6 +44,7 @@ from tenantshift.postgres.sql.binary_copy import (
 )
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import row_queries
+from tenantshift.postgres.transfer.lock_watchdog import is_cancellation
 from tenantshift.postgres.transfer.read_views import (
     EVENT_TRIGGER_QUERY,
     VIEW_BATCH_SIZE,
@@ -55,13 +56,15 @@ from tenantshift.protocol.errors import FailureCause, RefusedError
 
 RELATION_BATCH_SIZE = 100
 """With its indexes, a batch takes a few hundred of a default server's 6,400 lock table entries."""
-MAX_QUERY_BYTES = 64 << 20
-"""The server buffers the result of a confined query, so a large table is read in parts."""
-MAX_REPETITION_COUNT = 5
+MAX_QUERY_BYTES = 32 << 20
+"""A larger table is read in parts, between which a migration can lock it."""
+MAX_BUFFERED_BYTES = 2 * MAX_QUERY_BYTES
+MAX_REPETITION_COUNT = 20
 MAX_INSPECTED_TABLE_COUNT = VIEW_BATCH_SIZE // 2
 """Each table needs up to two views, and only the first batch of them ends with its session."""
 
 _WITHOUT_INDEXES = {f"enable_{scan}": "off" for scan in ("indexscan", "bitmapscan", "nestloop")}
+_WITHOUT_INDEXES["work_mem"] = f"{MAX_BUFFERED_BYTES >> 10}kB"  # for a confined query's result
 _CHANGED_RELATION_SQLSTATES = ("42P01", "42703", "42804")  # no relation, no column, another type
 _ALL_RELATIONS = "the tables and sequences"
 _CATALOG_PREFIX = "pg_catalog.pg_"
@@ -104,8 +107,6 @@ _DELETE_ROLE_DEPENDENCIES = f"""
 DELETE FROM pg_shdepend WHERE refobjid = '{SUBSTITUTE_ROLE}'::regrole
     AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
 """
-# LOCK rejects materialized views. Parsing a query locks its relations, and evaluates nothing.
-_LOCK_RELATION = "PREPARE tenantshift_lock AS SELECT FROM {} t; DEALLOCATE tenantshift_lock"
 
 
 class _Access(NamedTuple):
@@ -232,25 +233,46 @@ class SourceReader:
         """Return the FROM item by which a query must refer to the relation `name`."""
         return self._get_access(name).source
 
-    async def _run_statements(self, statements: Sequence[str]) -> AsyncIterator[RowChunk]:
-        """Repeat `statements` if a cache invalidation may have undone their `preparation`."""
+    async def _run_statements(
+        self, statements: Sequence[str], prepared_names: Collection[str]
+    ) -> AsyncIterator[RowChunk]:
+        """Buffer the result, so that a slow consumer holds no lock and a repetition is possible.
+
+        A cache invalidation may undo their `preparation`, and a migration may cancel them.
+        """
         statements = "SAVEPOINT scan", *statements, "ROLLBACK TO scan", "RELEASE scan"
-        remaining_count = MAX_REPETITION_COUNT if self._has_preparation else 0
+        remaining_count = MAX_REPETITION_COUNT
         while True:
+            chunks, size_bytes = deque[RowChunk](), 0
             try:
                 async for chunk in read_chunks(self._session, *statements):
-                    remaining_count = 0
-                    yield chunk
-                return
+                    chunks.append(chunk)
+                    size_bytes += len(chunk.data)
+                    while chunks and size_bytes > MAX_BUFFERED_BYTES:
+                        remaining_count = 0
+                        yield chunks.popleft()
+                break
             except SqlError as error:
                 await self._session.execute("ROLLBACK TO scan", "RELEASE scan")
-                if not (remaining_count and is_permission_error(error)):
+                is_undone = self._has_preparation and is_permission_error(error)
+                if not (remaining_count and (is_undone or is_cancellation(error))):
                     raise
                 remaining_count -= 1
+                await self._deallocate_statements(prepared_names)
+        while chunks:
+            yield chunks.popleft()
 
-    async def _read_statements(self, name: str, *statements: str) -> AsyncIterator[RowChunk]:
+    async def _deallocate_statements(self, names: Collection[str]) -> None:
+        """A rollback does not undo PREPARE."""
+        query = "SELECT name FROM pg_prepared_statements WHERE name = ANY(%s)"
+        for (name,) in await self._session.fetch_rows(query, list(names)) if names else ():
+            await self._session.execute(f"DEALLOCATE {name}")
+
+    async def _read_statements(
+        self, name: str, *statements: str, prepared_names: Collection[str] = ()
+    ) -> AsyncIterator[RowChunk]:
         try:
-            async for chunk in self._run_statements(statements):
+            async for chunk in self._run_statements(statements, prepared_names):
                 yield chunk
         except SqlError as error:
             may_be_ddl = error.sqlstate in _CHANGED_RELATION_SQLSTATES
@@ -292,6 +314,7 @@ class SourceReader:
         """
         statements: list[str] = []
         ordered_names: list[str] = []
+        known_names = set(self._prepared_names or ())
         for queries, type_name in groups:
             names_by_role = defaultdict(list)
             for name in queries:
@@ -307,7 +330,8 @@ class SourceReader:
         if not statements:
             return {}
         subject = ordered_names[0] if len(ordered_names) == 1 else _ALL_RELATIONS
-        chunks = self._read_statements(subject, *statements)
+        new_names = (self._prepared_names or set()) - known_names
+        chunks = self._read_statements(subject, *statements, prepared_names=new_names)
         results = [value async for chunk in chunks for (value,) in chunk.parse_rows()]
         if len(results) == len(ordered_names):
             return dict(zip(ordered_names, results, strict=True))
@@ -348,24 +372,22 @@ class SourceReader:
     async def read_table(self, table: SqlTable) -> AsyncIterator[RowChunk]:
         """Yield all rows, from a scan that uses no index."""
         statement, size = row_queries.build_table_copy(table), table.size
-        if statement and not (table.has_generated_column or table.is_materialized_view):
+        step = max(1, size.page_count * MAX_QUERY_BYTES // max(1, size.size_bytes))
+        pages = range(0, size.page_count, step)
+        is_plain = not (table.has_generated_column or table.is_materialized_view)
+        if statement and is_plain and len(pages) <= 1:
             await self._refuse_object_oids(table, ALL_ROWS)
             async for chunk in self._read_statements(table.name, statement):
                 yield _normalize_rows(table, chunk)
             return
-        step = max(1, size.page_count * MAX_QUERY_BYTES // max(1, size.size_bytes))
-        pages = range(0, size.page_count, step)
-        if len(pages) > 1:  # A rewrite between two parts would move rows across their boundary.
-            lock = _LOCK_RELATION.format(self.get_source(table.name))
-            await self._session.execute("SAVEPOINT parts", lock)
         for page in pages:
             condition = f"t.ctid >= '({page},0)'::tid"
             if page != pages[-1]:  # A rewrite since the measurement can have added pages.
                 condition += f" AND t.ctid < '({page + step},0)'::tid"
+            if len(pages) > 1:  # A rewrite moves rows across the parts' boundaries.
+                condition += f" AND {row_queries.build_file_condition(table)}"
             async for chunk in self.read_rows(table, condition, uses_indexes=False):
                 yield chunk
-        if len(pages) > 1:
-            await self._session.execute("ROLLBACK TO parts", "RELEASE parts")
 
     async def find_outdated_tables(self, tables: Collection[SqlTable]) -> set[str]:
         """Return those whose reads may not have shown the snapshot. A later round copies them."""

@@ -29,6 +29,7 @@ from tenantshift.postgres.schema.unsupported import (
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
+from tenantshift.postgres.transfer.lock_watchdog import is_cancellation
 from tenantshift.postgres.transfer.messages import AlterSchema, BeginImport, CreateDatabase, Step
 from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.postgres.upgrades.comparison import UpgradePlan, plan_upgrade
@@ -188,6 +189,8 @@ class SchemaExport:
         except TransferInterruptedError:
             raise
         except RefusedError as error:
+            if is_cancellation(error):
+                raise TransferInterruptedError(f"a migration needs a lock: {error}") from None
             try:
                 await self.check_no_concurrent_ddl()
                 cause: Exception | None = await self.find_change()
