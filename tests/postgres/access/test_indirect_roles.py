@@ -98,6 +98,18 @@ def test_role_that_only_code_names_exists_after_the_move(cluster, private_tenant
     assert unrelated.execute(TARGET, "SELECT to_regrole('{0}')") == [(None,)]
 
 
+def test_role_that_a_late_migration_names_exists_after_the_move(cluster, private_tenant):
+    other = AdoptedTenant(cluster)
+    failpoint = cluster.arm_failpoint("server.before_freeze", "suspend")
+    operation_id = cluster.start_operation("move", private_tenant.name, f"--to={TARGET}")
+    with failpoint.keep_suspended():
+        view = f"CREATE VIEW v AS SELECT pg_has_role('{other.name}', 'MEMBER')"
+        execute_as_owner(private_tenant, view)
+    cluster.wait_for_operation(operation_id)
+
+    assert other.execute(TARGET, "SELECT to_regrole('{0}') IS NOT NULL") == [(True,)]
+
+
 def test_role_that_only_a_row_names_exists_after_the_move(private_tenant):
     tenant = private_tenant
     tenant.execute(SOURCE, """CREATE ROLE "{0} Ü's" """)

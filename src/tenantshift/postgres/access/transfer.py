@@ -68,22 +68,22 @@ class AccessExport:
         self._names = names
         self._entry = names.get_entry(move.source_copy)
         self._origin: str | None = None
-        self._is_prepared = False
+        self._analyzed_version: int | None = None  # of the schema
         self._gateways: list[GatewayAddress] = []
         self._indirect_access = IndirectAccess()
         self._sent: TenantAccess | None = None
         self._is_confirmed = False  # The target has stored `_sent`.
 
-    async def prepare_cutover(self, gateways: list[GatewayAddress]) -> None:
-        """Call this once the schema is copied, because later code rolls the move back."""
+    async def prepare_cutover(self, gateways: list[GatewayAddress], schema_version: int) -> None:
+        """Call this once the schema is copied, because later code fails the freeze."""
         assert self._sent is not None
         server, database, self._gateways = self._server, self._entry.name, gateways
-        if not self._is_prepared:
+        if self._analyzed_version != schema_version:
             with contextlib.closing(await server.open_session(database)) as session:
                 self._indirect_access = await find_indirect_access(
                     server, session, database, self._sent.roles
                 )
-            self._is_prepared = True
+            self._analyzed_version = schema_version
             self._is_confirmed = False  # The import's database exists only now.
         await self.send_changes()
 

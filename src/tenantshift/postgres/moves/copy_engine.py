@@ -13,6 +13,10 @@ class CopySource(Protocol):
     Each run of a move has a new transfer. So has each `TransferInterruptedError` of either side.
     """
 
+    @property
+    def schema_version(self) -> int:
+        """The number of schema changes that `catch_up` has followed. `freeze` follows none."""
+
     async def stage(self, report_progress: ProgressCallback) -> None:
         """Return once the target has a complete and verified copy, and all that resumes it."""
 

@@ -21,8 +21,7 @@ from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.postgres.state.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.export import ExportContext
 from tenantshift.protocol.commands import FreezePoint
-from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.errors import TransferInterruptedError, UnavailableError
+from tenantshift.protocol.errors import RefusedError, TransferInterruptedError, UnavailableError
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import MoveParameters
 
@@ -119,7 +118,8 @@ class OutgoingMove:
         await source.catch_up(report_progress, not (is_paused or had_failed_check))
         await self._feeds.prepare_cutover()
         await context.standbys.confirm_cutover(ServerClient(context.exports.network), move.target)
-        await self.access.prepare_cutover(await context.exports.gateways.prepare_cutover(move))
+        gateways = await context.exports.gateways.prepare_cutover(move)
+        await self.access.prepare_cutover(gateways, source.schema_version)
         self.property_digest = await read_property_digest(self._server, database)
         self._has_failed_check = False
         if had_failed_check and not is_paused:

@@ -127,6 +127,10 @@ class Export:
         self._copying = self._start_task(self._copy_everything(footprint, original_name))
         self._start_task(self._run_watchdog())
 
+    @property
+    def schema_version(self) -> int:
+        return self._rounds.schema_version
+
     async def stage(self, report_progress: ProgressCallback) -> None:
         self._report_progress = report_progress
         await self._wait_for_copy()

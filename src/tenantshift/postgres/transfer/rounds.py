@@ -106,6 +106,7 @@ class RoundCopier:
         self._versions: dict[str, str] = {}
         self._versions_hash = b""
         self._needs_verification = True
+        self.schema_version = 0
         self._patched_tables: set[str] = set()  # changed row by row since their last full digest
         self._round_started_at = self.last_round_seconds = 0.0
         self.statistics_xid = ""
@@ -249,6 +250,7 @@ class RoundCopier:
         changes = compare_shapes(self._tables, self._shapes, catalogs.tables, catalogs.shapes)
         stale_names, self._reader.stale_names = self._reader.stale_names, set()
         earlier_check = self._index_check
+        self.schema_version += 1
         self._accept_catalogs(catalogs)
         await self._sender.add_step(replace(step, table_names=list(self._tables)))
         self._sender.expect_result(step.subject, None)
