@@ -12,6 +12,7 @@ import msgspec
 from tenantshift.concurrency.tasks import gather_pair
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.postgres.access.transfer import AccessExport
+from tenantshift.postgres.failover.takeover import GENERATIONS_PER_INCARNATION
 from tenantshift.postgres.moves.change_feeds import FeedExport
 from tenantshift.postgres.moves.copy_engine import CopySource
 from tenantshift.postgres.moves.property_guard import read_property_digest
@@ -42,8 +43,9 @@ class OutgoingContext:
     _sequence: Iterator[int] = field(default_factory=itertools.count)
 
     def issue_position(self) -> int:
-        """Return a number above those of all earlier calls, in earlier generations too."""
-        return (self.exports.server.generation << 32) + next(self._sequence)
+        """Return a number below 2**62 and above all earlier ones of this incarnation."""
+        generation = self.exports.server.generation % GENERATIONS_PER_INCARNATION
+        return (generation << 28) + next(self._sequence)
 
 
 class OutgoingMove:
