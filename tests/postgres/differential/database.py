@@ -19,7 +19,9 @@ WHERE relkind IN ('r', 'p', 'v', 'm') AND relnamespace = 'public'::regnamespace
 AND pg_get_partition_constraintdef(oid) ~ 'satisfies_hash_partition.*state' IS NOT TRUE"""
 _LIST_SEQUENCES = "SELECT sequencename, last_value, increment_by FROM pg_sequences"
 _DESCRIBE_SCHEMA = """
-SELECT relname, relkind, attname, format_type(atttypid, atttypmod), attnotnull, atthasdef,
+SELECT relname, relkind, attname, format_type(atttypid, atttypmod), attnotnull,
+    (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
+     WHERE (adrelid, adnum) = (attrelid, attnum) AND attname ~ '^(added_|amount$)'),
     rank() OVER (PARTITION BY c.oid ORDER BY attnum), c.reloptions, relreplident,
     obj_description(c.oid, 'pg_class'), has_table_privilege('pg_monitor', c.oid, 'SELECT')
 FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped

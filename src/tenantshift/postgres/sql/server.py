@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import os
+import re
 import weakref
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -12,7 +13,13 @@ from psycopg.conninfo import make_conninfo
 
 from tenantshift.postgres.sql.lock_waits import LockWaitMonitor
 from tenantshift.postgres.sql.programs import find_client_program
-from tenantshift.postgres.sql.session import SESSION_OPTIONS, SqlBusyError, SqlError, SqlSession
+from tenantshift.postgres.sql.session import (
+    SESSION_OPTIONS,
+    SessionLostError,
+    SqlBusyError,
+    SqlError,
+    SqlSession,
+)
 from tenantshift.postgres.sql.session_pool import SessionPool
 from tenantshift.postgres.sql.wal_sender_quota import WalSenderQuota
 from tenantshift.protocol.errors import NotPrimaryError
@@ -23,6 +30,9 @@ TERMINATION_TIMEOUT_SECONDS = 5.0
 POLL_INTERVAL_SECONDS = 0.002
 DEFAULTS_MAX_AGE_SECONDS = 1.0
 
+_LOST_CONNECTION = re.compile(
+    "FATAL: terminating connection|server closed the connection|connection to server was lost"
+)
 # A setting of the agent's own role or database hides the server's, which a file may then have.
 _DEFAULTS_QUERY = """
 SELECT name, CASE WHEN source NOT IN ('database', 'user', 'database user') THEN setting
@@ -225,5 +235,6 @@ class PostgresServer:
                 if process.returncode is None:
                     process.kill()
         if process.returncode:
-            raise SqlError(f"{name} failed: {' '.join(errors.decode(errors='replace').split())}")
+            message = f"{name} failed: {' '.join(errors.decode(errors='replace').split())}"
+            raise (SessionLostError if _LOST_CONNECTION.search(message) else SqlError)(message)
         return output

@@ -25,9 +25,7 @@ VERDICT_TIMEOUT_SECONDS = 0.2
 
 _BLOCKED_SQLSTATE = "TS003"
 _CANCELLED_SQLSTATE = "57014"
-_DUMP_CANCELLATION = re.compile(
-    "pg_dump failed: .*(due to user request|terminating connection|server closed the connection)"
-)
+_DUMP_CANCELLATION = re.compile("pg_dump failed: .*due to user request")
 _IS_AGENT = f"starts_with(application_name, '{APPLICATION_NAME}')"
 # Half of the shortest timeout of the database, or of a role that can alter one of its relations.
 # `set_config` gives a value its unit.
