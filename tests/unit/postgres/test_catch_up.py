@@ -57,7 +57,7 @@ def catch_up(model, may_cut_over=True, attempt_count=1):
     """Returns the slowdown at the end, and the error."""
 
     async def run_attempts():
-        move = SimpleNamespace(max_write_pause_ms=1000, strategy=Strategy.STREAM)
+        move = SimpleNamespace(max_write_pause_ms=5000, strategy=Strategy.STREAM)
         throttle, error = TenantThrottle(model, CopyId("acme", 1)), None
         policy = CatchUp(move, model, throttle, None, lambda: may_cut_over)
         await policy.copy_changes()
@@ -72,7 +72,7 @@ def catch_up(model, may_cut_over=True, attempt_count=1):
     return VirtualLoop().run_until_complete(run_attempts())
 
 
-@pytest.mark.parametrize("load", [0, 0.3, 0.75])
+@pytest.mark.parametrize("load", [0, 0.3, 0.7])
 def test_tenant_that_writes_slower_than_the_copy_is_not_throttled(load):
     model = TenantModel(load * COPY_RATE)
     assert catch_up(model) == (1, None)
@@ -118,7 +118,7 @@ def test_tenant_without_a_gateway_blocks_its_cutover():
 
 
 def test_throttle_that_does_not_help_ends_and_is_not_repeated_at_once():
-    model = TenantModel(COPY_RATE, fixed_seconds=1.5)
+    model = TenantModel(COPY_RATE, fixed_seconds=6)
     slowdown, error = catch_up(model, attempt_count=2)
     assert (slowdown, model.slowdowns) == (1, [1])
     assert isinstance(error, CutoverBlockedError)

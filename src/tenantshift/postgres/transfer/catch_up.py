@@ -1,7 +1,6 @@
 """Repeats rounds until one fits into a write pause. See journal/design/postgres-catch-up.md."""
 
 import asyncio
-import math
 from collections.abc import Awaitable, Callable
 
 from tenantshift.concurrency.tasks import cancel_tasks
@@ -30,12 +29,15 @@ MAX_UNSTREAMED_ROUND_SECONDS = 1.0
 UNSTREAMED_RETRY_SECONDS = 30.0
 ROUND_PAUSE_FRACTION = 0.5
 """A slot, and then throttling, shorten a round that exceeds this part of `max_write_pause_ms`."""
+BULK_PAUSE_FRACTION = 0.1
+MIN_BULK_ROW_COUNT = 20_000
+"""A round that sends or deletes this many rows is certain to shrink, so its limit is lower."""
 THROTTLED_ROUND_SPEEDUP = 1.4
 """The throttle aims at rounds that are each this much shorter than the one before."""
 MIN_THROTTLED_CHANGE_RATE = 500
 """In rows per second. A round that copies fewer is long for another reason."""
-MIN_DIVERGING_CHANGE_RATE = 5000
-"""The same for a round that has not ended, which can also be waiting for its target."""
+MIN_GUARANTEED_CHANGE_RATE = 5000
+"""A round that has not ended can be waiting for its target, so it leaves the tenant this rate."""
 MONITOR_INTERVAL_SECONDS = 0.25
 
 
@@ -81,32 +83,32 @@ class CatchUp:
             await cancel_tasks(monitor)
         seconds = rounds.last_round_seconds
         self._is_shrinking = seconds * MIN_ROUND_SPEEDUP <= previous_seconds
-        self._has_few_rows = rounds.copied_row_count - initial_row_count <= MAX_NEGLIGIBLE_ROW_COUNT
+        row_count = rounds.copied_row_count - initial_row_count
+        self._has_few_rows = row_count <= MAX_NEGLIGIBLE_ROW_COUNT
+        fraction = BULK_PAUSE_FRACTION if row_count >= MIN_BULK_ROW_COUNT else ROUND_PAUSE_FRACTION
         self._may_skip_rounds = is_first
         self._is_throttling = (
             self._may_cut_over()
-            and seconds > self._goal_seconds
+            and seconds > self._max_seconds * fraction
             and (throttle.slowdown > 1 or not (self._is_shrinking or is_first))
             and self._is_limited_by_writes(seconds)
             and await throttle.request_slowdown(THROTTLED_ROUND_SPEEDUP * seconds / written_seconds)
         )
 
     async def _monitor_round(self, written_seconds: float) -> None:
-        """Throttle gently if the round takes longer than the tenant took to write its changes."""
+        """Throttle if the round takes longer than the tenant took to write its changes."""
         get_time, throttle = asyncio.get_running_loop().time, self._throttle
-        started_at = get_time()
+        started_at, initial_tenant_time = get_time(), throttle.get_tenant_time()
         while True:
             await throttle.renew()
             await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
             seconds = get_time() - started_at
-            slowdown = math.sqrt(seconds / written_seconds)
+            tenant_seconds = written_seconds + throttle.get_tenant_time() - initial_tenant_time
+            rate = self._count_changes() / tenant_seconds
+            slowdown = min(seconds / written_seconds, rate / MIN_GUARANTEED_CHANGE_RATE)
             if not self._may_cut_over():
                 await throttle.release(has_failed=False)
-            elif (
-                seconds > self._max_seconds
-                and slowdown > MIN_ROUND_SPEEDUP * throttle.slowdown
-                and self._has_changes(MIN_DIVERGING_CHANGE_RATE * seconds)
-            ):
+            elif seconds > self._max_seconds and slowdown > MIN_ROUND_SPEEDUP * throttle.slowdown:
                 await throttle.request_slowdown(slowdown)
 
     async def shorten_rounds(self) -> None:
@@ -142,15 +144,15 @@ class CatchUp:
         is_short = seconds < SHORT_ROUND_SECONDS or self._has_few_rows
         return is_short and seconds <= self._goal_seconds
 
-    def _has_changes(self, min_count: float) -> bool:
-        """Return whether the latest round copies that many changes, row by row."""
+    def _count_changes(self) -> int:
+        """Return the number since the start of the previous round, if they travel row by row."""
         stream = self._rounds.stream
         if not stream or self._rounds.recopied_keyless_tables:
-            return False
-        return stream.change_count - self._change_counts[0] >= min_count
+            return 0
+        return stream.change_count - self._change_counts[0]
 
     def _is_limited_by_writes(self, round_seconds: float) -> bool:
-        return self._has_changes(MIN_THROTTLED_CHANGE_RATE * round_seconds)
+        return self._count_changes() >= MIN_THROTTLED_CHANGE_RATE * round_seconds
 
     async def _repeat_rounds(self) -> float:
         """Return the duration of a round, once it no longer decreases."""

@@ -6,6 +6,7 @@ from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
+import msgspec
 import structlog
 
 from tenantshift.concurrency.tasks import gather_all, gather_pair
@@ -27,6 +28,7 @@ from tenantshift.postgres.transfer.messages import (
     BeginCutover,
     CloseImport,
     ImportState,
+    ImportStatus,
     OpenImport,
 )
 from tenantshift.postgres.transfer.reader import SourceReader
@@ -213,15 +215,17 @@ class Export:
 
     async def _copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
         server, database = self._server, self._database
-        state, statistics_xid = await self._open_import()
-        if state is not ImportState.CLOSED:  # The orchestrator limits the number of catch-ups.
+        status = await self._open_import()
+        if (
+            status.state is not ImportState.CLOSED
+        ):  # The orchestrator limits the number of catch-ups.
             self._is_waiting = True
             self._start_task(self._occupy_gate())
             await self._is_admitted.wait()
             self._is_waiting = False
         self._properties = properties = await read_properties(server, database)
         is_scanned = self._move.is_stage_only or (
-            state is not ImportState.NEW and footprint.size_bytes <= MAX_SCANNED_BYTES
+            status.state is not ImportState.NEW and footprint.size_bytes <= MAX_SCANNED_BYTES
         )
         starts = []
         if self._move.strategy is Strategy.STREAM and not is_scanned:
@@ -254,7 +258,7 @@ class Export:
         )
         async with schema.explain_failures():
             await self._rounds.copy_everything(
-                footprint, original_name, settings, state, statistics_xid, self._move.is_stage_only
+                footprint, original_name, settings, status, self._move.is_stage_only
             )
         await reach_task_failpoint("postgres.after_first_round")
         if self._move.is_stage_only:
@@ -264,12 +268,12 @@ class Export:
             await self._sender.add_step(AwaitImports("the database"))
             await self._sender.verify_results()
 
-    async def _open_import(self) -> tuple[ImportState, str]:
+    async def _open_import(self) -> ImportStatus:
         subject = "the state of the import"
         await self._sender.add_step(OpenImport(subject))
         self._sender.expect_result(subject, None)
-        state, statistics_xid = (await self._sender.verify_results())[subject].split(" ")
-        return ImportState(state), statistics_xid
+        results = await self._sender.verify_results()
+        return msgspec.json.decode(results[subject], type=ImportStatus)
 
     async def _close_import(self) -> None:
         await self._sender.add_step(CloseImport("the database", self._rounds.statistics_xid))

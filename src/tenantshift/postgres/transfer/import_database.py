@@ -43,6 +43,7 @@ from tenantshift.postgres.transfer.messages import (
     BeginImport,
     CreateDatabase,
     ImportState,
+    ImportStatus,
 )
 from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.postgres.transfer.vacuum_counters import reset_vacuum_counters
@@ -140,8 +141,8 @@ class ImportDatabase:
         while len(self.sessions) > kept_count:
             self.sessions.pop().close()
 
-    async def claim_import(self) -> str:
-        """Exclude the earlier transfers, set `state`, and return the result of `OpenImport`."""
+    async def claim_import(self) -> ImportStatus:
+        """Exclude the earlier transfers, and set `state`."""
         data = await self._checkpoints.claim_import(self._copy, self._transfer_id)
         if data is None:
             raise build_interruption_error(self._copy)
@@ -149,7 +150,8 @@ class ImportDatabase:
             self._checkpoint = checkpoint = msgspec.msgpack.decode(data, type=_ImportCheckpoint)
             is_closed = checkpoint.undo_statements is None
             self.state = ImportState.CLOSED if is_closed else ImportState.INTERRUPTED
-        return f"{self.state} {self._checkpoint.statistics_xid if self._checkpoint else ''}"
+        statistics_xid = self._checkpoint.statistics_xid if self._checkpoint else ""
+        return ImportStatus(self.state, statistics_xid, self._server.major_version)
 
     async def begin_import(self, step: BeginImport) -> None:
         """Open an earlier transfer's database, or else a copy of the predicted template."""

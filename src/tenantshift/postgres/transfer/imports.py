@@ -6,6 +6,8 @@ import functools
 import itertools
 from collections.abc import Iterable, Iterator
 
+import msgspec
+
 from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.postgres.lifecycle.partial_imports import PartialImports
 from tenantshift.postgres.schema.tables import read_table_sizes
@@ -203,7 +205,7 @@ class Import:
         with _explain_errors(step.subject):
             match step:
                 case messages.OpenImport():
-                    return await database.claim_import()
+                    return msgspec.json.encode(await database.claim_import()).decode()
                 case messages.CloseImport():
                     await database.close_import(step.statistics_xid)
                 case messages.BeginImport():
@@ -233,8 +235,6 @@ class Import:
                     await (session or database.sessions[0]).execute(step.statement)
                 case messages.FinishRound():
                     await self._finish_round()
-                case messages.ReportVersion():
-                    return str(self._context.server.major_version)
                 case messages.CheckUpgrade():
                     await database.apply_upgrade(step.plan)
                 case messages.CheckText():

@@ -29,6 +29,12 @@ class ImportState(StrEnum):
     CLOSED = "closed"  # a complete and verified round
 
 
+class ImportStatus(Struct, frozen=True):
+    state: ImportState
+    statistics_xid: str  # from `CloseImport`
+    major_version: int  # of the target
+
+
 class BaseStep(Struct, frozen=True, tag=True):
     """Steps run in order, except that adjacent ones with `is_parallel` use several sessions.
 
@@ -39,7 +45,7 @@ class BaseStep(Struct, frozen=True, tag=True):
 
 
 class OpenImport(BaseStep, frozen=True):
-    """The first step of a transfer. Adds `ImportState` and `statistics_xid` to the reply."""
+    """The first step of a transfer. Adds the JSON of an `ImportStatus` to the reply."""
 
 
 class CloseImport(BaseStep, frozen=True):
@@ -195,10 +201,6 @@ class FinishRound(BaseStep, frozen=True):
     """
 
 
-class ReportVersion(BaseStep, frozen=True):
-    """Adds the target's major version to the reply."""
-
-
 class CheckUpgrade(BaseStep, frozen=True):
     """Follows the first round if the major versions differ. Also runs the plan's statements."""
 
@@ -247,7 +249,6 @@ Step = (
     | Execute
     | Evaluate
     | FinishRound
-    | ReportVersion
     | CheckUpgrade
     | CheckText
     | AwaitImports

@@ -38,7 +38,7 @@ from tenantshift.postgres.transfer.messages import (
     Execute,
     FinishRound,
     ImportState,
-    ReportVersion,
+    ImportStatus,
 )
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.reconciliation import TableReconciler
@@ -64,7 +64,6 @@ MAX_COMPARED_BYTES = 32 << 20
 """After ADD COLUMN, only a sample of a larger table is compared."""
 MAX_LOGGED_COUNT = 20
 
-_VERSION_SUBJECT = "the major version"
 
 logger = structlog.get_logger()
 
@@ -130,12 +129,11 @@ class RoundCopier:
         footprint: Footprint,
         original_name: str | None,
         settings: OwnerSettings,
-        state: ImportState,
-        statistics_xid: str,
+        status: ImportStatus,
         is_only_round: bool,
     ) -> None:
         """With `is_only_round`, omit what the transfer that cuts over would have to repeat."""
-        self._settings = settings
+        self._settings, self._target_version, state = settings, status.major_version, status.state
         self._schema.start_copy(await self._begin_schema_round(), footprint, original_name)
         catalogs = await self._read_catalogs(is_only_round and state is ImportState.NEW)
         self._accept_catalogs(catalogs)
@@ -145,30 +143,30 @@ class RoundCopier:
         if state is ImportState.NEW:
             await self._rows.fill_tables(tables)
         else:
-            await self._sequences.read_target_states()
             unproven_names = catalogs.index_check.list_unproven_tables()
             names = await self._reconciler.reconcile_tables(tables, unproven_names)
+            await self._sequences.request_target_states()
             if state is ImportState.CLOSED:
-                oids = await find_analyzed_tables(self._session, statistics_xid)
+                oids = await find_analyzed_tables(self._session, status.statistics_xid)
                 filled = [table for table in tables if table.name in names or table.oid in oids]
         self.statistics_xid = await self._session.fetch_value(SNAPSHOT_XMIN_QUERY)
         await self._complete_tables(catalogs, filled)
-        states = await self._reader.evaluate_queries(self._sequences.state_queries)
-        await self._sequences.send_changes(states)
         await self._sender.flush()
         if is_only_round:
-            await self._finish_round()
+            await self._finish_first_round([])
             return
         self._row_checks.add_check(catalogs.index_check)
         await self._row_checks.check_whole_tables()
         is_streaming = self.stream and self.stream.is_started
-        await self._scanner.record_tables(
-            [t for t in tables if not (is_streaming and t.is_streamed)]
-        )
-        await self._sender.add_step(ReportVersion(_VERSION_SUBJECT))
-        self._sender.expect_result(_VERSION_SUBJECT, None)
-        self._target_version = int((await self._finish_round())[_VERSION_SUBJECT])
-        await self._check_upgrade(await self._plan_upgrade())
+        scanned = [t for t in tables if not (is_streaming and t.is_streamed)]
+        _, plan = await gather_pair(self._finish_first_round(scanned), self._plan_upgrade())
+        await self._check_upgrade(plan)
+
+    async def _finish_first_round(self, scanned: list[SqlTable]) -> None:
+        await self._scanner.record_tables(scanned)
+        states = await self._reader.evaluate_queries(self._sequences.state_queries)
+        await self._sequences.send_changes(states)
+        await self._finish_round()
 
     async def copy_changes(self) -> None:
         """Run one round, after those that follow any changes to the schema.
@@ -264,7 +262,7 @@ class RoundCopier:
         emptied_names = {n for n, flag in zip(self._tables, kept_flags, strict=True) if flag == "0"}
         names = changes.altered_names | emptied_names | (stale_names & self._tables.keys())
         names = self._add_routed_siblings(names)
-        await self._sequences.read_target_states()
+        await self._sequences.request_target_states()
         await self._copy_changed_rows(names, is_verified=False, omitted_names=names)
         for table in await self._measure_tables(changes.extended_names - names):
             self._patched_tables.add(table.name)
@@ -378,15 +376,11 @@ class RoundCopier:
         ((versions_hash,),) = await fetch_fields(self._session, BEGIN_SNAPSHOT, statement)
         return versions_hash
 
-    async def _finish_round(self) -> dict[str, str]:
-        """Return the target's results that had no expected value, by subject."""
+    async def _finish_round(self) -> None:
         await reach_task_failpoint("postgres.before_round_end")
         await self._sender.add_step(FinishRound("the indexes and constraints"))
-        results, _ = await gather_pair(
-            self._sender.verify_results(), self._session.execute("COMMIT")
-        )
+        await gather_pair(self._sender.verify_results(), self._session.execute("COMMIT"))
         self.last_round_seconds = asyncio.get_running_loop().time() - self._round_started_at
-        return results
 
     async def _find_rewritten_tables(self, versions_hash: bytes) -> set[str]:
         if versions_hash == self._versions_hash:

@@ -12,6 +12,7 @@ from tenantshift.postgres.sql.session import embed_bytes
 from tenantshift.postgres.transfer.large_objects import ACL_COLUMN
 
 _OBJECT_CATALOGS = ("pg_class", "pg_proc", "pg_type", "pg_namespace", "pg_constraint", "pg_roles")
+_PLAIN_KEY_TYPES = ("smallint", "integer", "bigint", "uuid")  # Their text needs no quotes.
 # PostgreSQL cannot read the binary form of an empty tsquery.
 _EMPTY_QUERY = "''::tsquery"
 _EMPTY_QUERY_PLACEHOLDER = "'tenantshift7c1e9b04d25f46a8b3e0f6a1d98c5e27'::tsquery"
@@ -120,6 +121,11 @@ def _build_key_comparison(column: KeyColumn) -> str:
 
 
 def build_key_condition(table: SqlTable, keys: Sequence[bytes]) -> str:
+    first, *others = table.key
+    if not others and first.type_name in _PLAIN_KEY_TYPES:  # An array is faster than a join.
+        items = b",".join(keys).replace(b"'", b"").decode()
+        stored, array = f"t.{first.name}::{first.type_name}", f"'{{{items}}}'::{first.type_name}[]"
+        return f"{stored} {first.equality_operator} ANY({array})"
     values = build_values((column.type_name for column in table.key), keys)
     comparisons = " AND ".join(map(_build_key_comparison, table.key))
     return f"EXISTS (SELECT FROM ({values}) k({join_names(table.key)}) WHERE {comparisons})"

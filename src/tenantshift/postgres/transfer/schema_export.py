@@ -205,6 +205,8 @@ class SchemaExport:
 
     async def plan_upgrade(self, target_version: int) -> tuple[UpgradePlan, TextSampler]:
         """It reads the newest catalogs, so each later change needs another plan."""
+        assert self._dumping is not None
+        await asyncio.shield(self._dumping)
         settings = self._properties.collect_settings(self._roles.roles)
         session = await self._server.open_session(self._database, self._properties.client_encoding)
         with contextlib.closing(session):

@@ -37,6 +37,7 @@ class SequenceCopier:
         self._reader = reader
         self._sender = sender
         self._target_states: dict[str, str | None] = {}
+        self._requested_names: dict[str, list[str]] = {}  # by the subject of their step
         self.state_queries = QueryGroup({}, "text")
 
     async def read_initial_states(self) -> None:
@@ -46,21 +47,28 @@ class SequenceCopier:
             {name: _build_state_query(source) for name, source in sources.items()}, "text"
         )
 
-    async def read_target_states(self) -> None:
-        """Replace the initial states, because an earlier transfer has changed them."""
-        all_names, batches = list(self._target_states), {}
+    async def request_target_states(self) -> None:
+        """Have the next `send_changes` compare with the target's states, instead of initial ones.
+
+        The sender must not verify any results before then.
+        """
+        all_names = list(self._target_states)
         for start in range(0, len(all_names), RELATION_BATCH_SIZE):
             names = all_names[start : start + RELATION_BATCH_SIZE]
             subject = _describe_sequences(names)
-            batches[subject] = names
+            self._requested_names[subject] = names
             await self._sender.add_step(Evaluate(subject, _build_states_query(names)))
             self._sender.expect_result(subject, None)
+
+    async def _receive_target_states(self) -> None:
+        batches, self._requested_names = self._requested_names, {}
         results = await self._sender.verify_results() if batches else {}
         for subject, names in batches.items():
             self._target_states.update(zip(names, results[subject].split(";"), strict=True))
 
     async def send_changes(self, values: Mapping[str, bytes]) -> None:
         """`values` has the results of `state_queries`."""
+        await self._receive_target_states()
         known = self._target_states
         states = {name: values[name].decode() for name in known if values[name]}
         changed = [name for name, state in states.items() if state != known[name]]
