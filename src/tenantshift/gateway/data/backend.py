@@ -301,11 +301,10 @@ class Backend(Connection):
 
     def abort(self) -> None:
         self._mark_retired()
-        was_open = self.is_connected() and not self.transport.is_closing()
         if self.is_connected():
             self.transport.abort()
         # uvloop closes the transport of a cancelled connection attempt without `connection_lost`.
-        if not (was_open or self.exit.done()):
+        if not self.exit.done():
             self.exit.set_result(None)
 
     def _mark_retired(self) -> None:
