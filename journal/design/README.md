@@ -37,6 +37,7 @@
 - [Failed moves, real resources and problems](failed-moves.md)
 - [The balance planner](planner.md)
 - [Campaigns: one drain is the previous server's refill](campaigns.md)
+- [Chains: stage on an empty server, then cut over](chains.md)
 
 ## Stand-in server
 

@@ -40,6 +40,7 @@ _SERVERS_PER_UNCOVERED_DRAIN = 6
 # A server with this many times the median bytes probably has a tenant whose move is long.
 _LARGE_SERVER_FACTOR = 1.4
 _MAX_BALANCED_FRACTION = 1.1
+_UNLIMITED_CAPACITY = 1e18  # Unlike infinity, it can be subtracted from a sum.
 REPLANNED_DRAINS_PER_SERVER = 2
 """When no new drain will fill a converted server, this many running ones plan again."""
 
@@ -202,7 +203,10 @@ def select_drains(
     growth_limit = max(SOFT_LIMIT_FRACTION, 1 - _GROWTH_SHARE * (1 - file_use))
     selected: list[str] = []
     blocked_reason = None
+    cannot_fit: Mask | None = None  # None: not computed since the last selection
     for name in pending:
+        if cannot_fit is not None and cannot_fit[fleet.indexes[name]]:
+            continue
         running_count = withdrawn_count + len(selected)
         would_drain = is_draining | fleet.build_mask([name])
         is_uncovered = fleet.usage[would_drain, FILES].sum() > deficit
@@ -212,8 +216,11 @@ def select_drains(
         missing = compute_missing_capacity(fleet, name, is_draining, fraction, set_labels)
         if (missing[FILES:] <= 0).all():
             selected.append(name)
-            is_draining = would_drain
-        elif blocked_reason is None:
+            is_draining, cannot_fit = would_drain, None
+            continue
+        if cannot_fit is None:
+            cannot_fit = _select_oversized_drains(fleet, is_draining, fraction)
+        if blocked_reason is None:
             blocked_reason = (
                 f"{describe_unavailable_targets(fleet, name)}"
                 f"cannot drain {name}: the other active servers lack capacity for "
@@ -232,6 +239,15 @@ def _defer_large_servers(fleet: FleetArrays, names: list[str]) -> list[str]:
 def _select_large_servers(fleet: FleetArrays) -> Mask:
     sizes = fleet.usage[:, BYTES]
     return np.asarray(sizes > _LARGE_SERVER_FACTOR * max(np.median(sizes), MINIMUM_SCALE[BYTES]))
+
+
+def _select_oversized_drains(fleet: FleetArrays, is_draining: Mask, fraction: float) -> Mask:
+    """Apply the first check of `compute_missing_capacity` to all servers at once."""
+    is_target = fleet.is_active & ~is_draining
+    free = np.maximum(fleet.capacity * fraction - fleet.usage, 0)
+    free = np.where(is_target[:, None], np.minimum(free, _UNLIMITED_CAPACITY), 0)
+    needed = fleet.usage[is_draining].sum(axis=0) + fleet.usage * ~is_draining[:, None]
+    return np.asarray((needed > free.sum(axis=0) - free)[:, FILES:].any(axis=1))
 
 
 def compute_missing_capacity(
