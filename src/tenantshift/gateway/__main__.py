@@ -22,6 +22,7 @@ from tenantshift.gateway.control.server_directory import FILE_NAME, ServerDirect
 from tenantshift.gateway.control.server_watch import WatchContext
 from tenantshift.gateway.data.proxy import Proxy
 from tenantshift.gateway.draining import mark_draining
+from tenantshift.gateway.garbage_collection import GarbageCollector
 from tenantshift.gateway.metrics import GatewayMetrics
 from tenantshift.gateway.settings import GatewaySettings
 from tenantshift.gateway.tls import build_libpq_parameters, create_tls_contexts
@@ -104,6 +105,7 @@ class Gateway:
         directory = self._directory
         periodic_tasks = [
             PeriodicTask("listing the servers", 1, directory.refresh_servers, runs_at_start=True),
+            PeriodicTask("collecting garbage", 1, GarbageCollector().collect_if_grown),
             PeriodicTask("forgetting unused tenants", 10, self._control.remove_unused_state),
         ]
         tasks = [

@@ -1,5 +1,7 @@
 """The data plane keeps to its quota, and divides it among the tenants."""
 
+import gc
+
 import pytest
 
 from tenantshift.gateway.data import pools, session
@@ -105,3 +107,23 @@ def test_backend_of_an_ended_burst_goes_to_the_queue(start_proxy, executor, monk
     proxy.wait_for_statistic("queued_client_counts", {"db-0": 1})
     first.execute("COMMIT")
     assert queued.result(timeout=60) == 1
+
+
+def test_closed_connections_are_freed_without_the_cycle_collector(start_proxy, pool_mode):
+    """The gateway runs a full collection only rarely."""
+
+    def count_connections():
+        return sum(isinstance(item, (session.Session, pools.Backend)) for item in gc.get_objects())
+
+    proxy = start_proxy(idle_backend_timeout_s=0.1, pool_size=1)
+    tenant = proxy.create_tenant(pool_mode)
+    gc.collect()
+    gc.disable()
+    try:
+        initial_count = count_connections()
+        with proxy.connect(tenant) as first, proxy.connect(tenant) as second:
+            for client in (first, second) * 2:
+                client.execute("SELECT %s", [1])
+        wait_until(lambda: count_connections() <= initial_count, "the connections are freed")
+    finally:
+        gc.enable()
