@@ -25,15 +25,18 @@ from tests.postgres.differential.scenario import Scenario
 
 SOURCE, TARGET, REFERENCE = "source", "target", "reference"
 WRITER_COUNT = 2
+IMPORT_POLL_INTERVAL_SECONDS = 0.05
 DRAIN_TIMEOUT_SECONDS = 600
 WRITE_INTERVAL_SECONDS = 0.01
 MAX_WRITE_COUNT = 3000
 MAX_MOVE_ATTEMPTS = 2
-MIGRATION_PROBABILITY = 0.03
-"""For each write, so that a writer's migrations are spread over the first seconds of the move."""
+MIGRATION_PROBABILITY = 0.05
+"""For each write, so that a writer's migrations are spread over some rounds."""
 MAX_INTERRUPTION_DELAY_SECONDS = 1.5
 MAX_DIFFERENCE_LENGTH = 400
 
+_IMPORT_QUERY = """
+SELECT FROM tenantshift.import_checkpoints WHERE database ~ %s AND checkpoint IS NOT NULL"""
 _END_SESSIONS = """
 SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
 WHERE datname ~ %s AND starts_with(application_name, 'tenantshift-agent')"""
@@ -80,7 +83,8 @@ def describe_difference(description, expected, actual):
 class _FeatureWriter:
     """Writes to features that no other writer uses, so that a serial replay is equivalent."""
 
-    def __init__(self, scenario, database, prefixes):
+    def __init__(self, scenario, database, prefixes, may_disturb):
+        self._may_disturb = may_disturb
         self._scenario, self._database, self._prefixes = scenario, database, prefixes
         self._rng = random.Random(f"{scenario.seed} {prefixes}")
         self._connection = database.connect_as()
@@ -107,7 +111,8 @@ class _FeatureWriter:
 
     def write_once(self):
         prefix = self._rng.choice(self._prefixes)
-        may_migrate = self.migration_count < self._scenario.migration_count
+        has_migration = self.migration_count < self._scenario.migration_count
+        may_migrate = has_migration and self._may_disturb.is_set()
         if may_migrate and self._migration_rng.random() < MIGRATION_PROBABILITY:
             self.migration_count += 1
             sql = self._migrations[prefix].generate_migration()
@@ -224,8 +229,14 @@ class DifferentialFleet:
         operation = wait_until(find_ended_operation, f"{path} ends", DRAIN_TIMEOUT_SECONDS)
         return None if operation["state"] == "succeeded" else operation["blocked_reason"]
 
-    def _interrupt_move(self, scenario, result, is_stopped):
-        """Each interruption waits until an agent has a session on the tenant's database."""
+    def _interrupt_move(self, scenario, result, is_stopped, may_disturb):
+        """Set `may_disturb`. Each interruption then waits for a session of the move."""
+        if scenario.migration_count and not scenario.is_disturbed_early:
+            with open_connection(self._servers.get_conninfo(TARGET)) as connection:
+                while not connection.execute(_IMPORT_QUERY, [rf"^{scenario.tenant}\M"]).rowcount:
+                    if is_stopped.wait(IMPORT_POLL_INTERVAL_SECONDS):
+                        return
+        may_disturb.set()
         rng = random.Random(f"interruptions {scenario.seed}")
         for interruption in scenario.interruptions:
             server, kind = interruption.split()
@@ -247,13 +258,16 @@ class DifferentialFleet:
     def _move_under_writes(self, scenario, tenant, result, run_move):
         prefixes = [name for name, item in scenario.features.items() if item.generate_write]
         shares = filter(None, (prefixes[index::WRITER_COUNT] for index in range(WRITER_COUNT)))
-        writers = [_FeatureWriter(scenario, tenant, share) for share in shares]
+        may_disturb = threading.Event()
+        writers = [_FeatureWriter(scenario, tenant, share, may_disturb) for share in shares]
         is_stopped, is_attempted = threading.Event(), threading.Event()
         if not scenario.has_maintenance:
             is_attempted.set()
         with ThreadPoolExecutor(WRITER_COUNT + 2) as executor:
             futures = [executor.submit(writer.write_until, is_stopped) for writer in writers]
-            interruptions = executor.submit(self._interrupt_move, scenario, result, is_stopped)
+            interruptions = executor.submit(
+                self._interrupt_move, scenario, result, is_stopped, may_disturb
+            )
             maintenance = executor.submit(tenant.rewrite_tables, is_attempted)
             max_attempts = 1 if run_move else MAX_MOVE_ATTEMPTS
             try:

@@ -35,8 +35,10 @@ class Scenario:
         self.has_maintenance = has_family and tenant_rng.random() < 0.5
         disturbance_rng = random.Random(f"disturbances {seed}")
         is_disturbed = seed >= FIRST_DISTURBED_SEED
-        self.migration_count = disturbance_rng.choice([0, 1, 2, 3, 5]) * is_disturbed
+        self.migration_count = disturbance_rng.choice([1, 1, 2, 3, 5]) * is_disturbed
         """For each writer."""
+        self.is_disturbed_early = disturbance_rng.random() < 0.15
+        """Otherwise the disturbances begin once the target has the schema, on any machine."""
         self.interruptions = disturbance_rng.choices(
             ["source sessions", "target sessions", "source agent", "target agent"],
             [10, 10, 1, 1],
