@@ -64,6 +64,9 @@
 - [Running a tenant's code without superuser rights](postgres-tenant-code.md)
 - [Restoring a PostgreSQL schema exactly](postgres-schema-restore.md)
 - [Templates for schemas that differ](postgres-templates.md)
+- [Paying for a schema once](schema-fingerprint.md)
+- [Copying a template's files](file-copy.md)
+- [Following DDL](following-ddl.md)
 - [Names, roles and type OIDs across a move](postgres-access.md)
 - [One stateless check of who can read a tenant](connect-boundary.md)
 - [Differences between two servers' environments](postgres-environment.md)

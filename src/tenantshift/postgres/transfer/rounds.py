@@ -53,7 +53,7 @@ from tenantshift.postgres.transfer.server_hashes import is_large_table
 from tenantshift.postgres.transfer.statistics import send_statistics
 from tenantshift.postgres.transfer.text_check import TextCheck
 from tenantshift.postgres.upgrades.comparison import UpgradePlan
-from tenantshift.protocol.errors import CutoverBlockedError, FailureCause, MoveWaitingError
+from tenantshift.protocol.errors import CutoverBlockedError, FailureCause
 from tenantshift.protocol.failpoints import reach_task_failpoint
 from tenantshift.protocol.types import Footprint
 
@@ -192,7 +192,7 @@ class RoundCopier:
             checks = self._schema.find_change(), self._schema.check_shared_objects()
             await gather_all([*checks, self._try_round()])
         if change := self._schema.known_change:
-            raise MoveWaitingError(str(change))
+            raise CutoverBlockedError(str(change), cause=FailureCause.TENANT)
 
     async def _try_round(self) -> bool:
         """Return False, and copy nothing, if the snapshot may have tables of a newer schema."""
