@@ -19,6 +19,7 @@ def scan_query(text):
     "text",
     [
         "SET app.id = 1",
+        "UPDATE note SET id = 1; SET app.id = 1",
         "select 1;set local App.Id to default",
         'SET"app.id"=1',
         'SET SESSION "app"/**/.-- x\n"id" FROM CURRENT',
@@ -57,6 +58,8 @@ def test_name_may_start_with_a_keyword(schema):
         'SET U&"app.id" = 1',
         "SET äpp.id = 1",
         "SET seed = 0",
+        'SET "seed" = 0',
+        "SELECT setseed(0)",
         "SELECT dblink_connect('')",
         "SELECT query_to_xml(query, true, true, '') FROM queries",
         "CREATE FUNCTION pg_temp.run(q text) RETURNS void AS 'BEGIN EXECUTE q; END'",

@@ -32,13 +32,16 @@ _FLAT_TEXT = rb"(?:[^'()\"$/-]|'[^'\\]*+'|\"[^\"]*+\"|\$\d|/(?!\*)|-(?!-))"
 _ARGUMENTS = rb"(?:%s|\((?:%s|\(%s*+\))*+\))" % (_FLAT_TEXT, _FLAT_TEXT, _FLAT_TEXT)
 _CAST = rb"(?:\s*+::\s*+(?:text|varchar|character varying))*+"
 
-_KEYWORDS = (
-    *("set", "execute", "language", 'u&"', "currval", "lastval", "dblink_", "_to_xml", "ts_stat"),
-    *("ts_rewrite", "crosstab", "pg_prepared_s"),
-)
-KEYWORD_PATTERN = "|".join(_KEYWORDS).encode() + rb"|[\s/]e'"
+_OPAQUE_KEYWORDS = ('u&"', "dblink_", "_to_xml", "ts_stat", "ts_rewrite", "crosstab")
+_KEYWORDS = ("execute", "language", "currval", "lastval", "pg_prepared_s", *_OPAQUE_KEYWORDS)
+KEYWORD_PATTERN = "|".join(("set", *_KEYWORDS)).encode() + rb"|[\s/]e'"
 """Text without a match needs no scan."""
 
+# Patterns start with a literal, or follow a test for one, because others search 30 times slower.
+_find_setting_hint = re.compile(
+    rb"set(?:_config|seed|ting\"?\s*+\("
+    rb"|(?<!\wset)(?!\w|\s++(?!\"?seed)(?:\w++|\"\w++\")\s*+=))"  # It skips a plain `UPDATE`.
+).search
 _find_escape_string = re.compile(rb"e'(?<=[\s/]e')").search
 _find_assignments = re.compile(
     rb"set(?<!%(word)sset)(?!%(word)s)%(gap)s(?:(?:session|local)\b%(gap)s(?!\.))?"
@@ -59,7 +62,9 @@ _find_opaque_call = re.compile(
     rb"\b(?:setseed|dblink_connect\w*|ts_rewrite)\b|u&\""
     rb"|\b(?:query_to_xml\w*|ts_stat|crosstab\d?)\"?\s*+\((?!\s*+%s\s*+[,)])" % _STRING
 ).search
-_find_block_hint = re.compile(rb"\bdo(?!%s)%s(?:language|[$']|e'|/\*|--)" % (_WORD, _GAP)).search
+_find_block_hint = re.compile(
+    rb"do(?<!\wdo)(?!%s)%s(?:language|[$']|e'|/\*|--)" % (_WORD, _GAP)
+).search
 _find_function_hint = re.compile(rb"\b(?:function|procedure)\b").search
 _find_execution_hints = re.compile(rb"\bexecute\b").finditer
 _match_static_execution = re.compile(
@@ -86,9 +91,9 @@ _find_computed_part = re.compile(
     rb"%%[\d$*-]*+s|%s[\w\"]*+\s*+\(" % _IDENTIFIER_VALUE  # Unquoted text, or a function's name
     + rb"|(?:^|;)\s*+(?:[%/-]|do\b|set\s++(?:session\s++)?[\w.\"]*+%)"
 ).search
-find_sequence_read = re.compile(rb"(?:currval|lastval)\b").search
+find_sequence_read = re.compile(rb"val(?:(?<=currval)|(?<=lastval))\b").search
 _find_statement_use = re.compile(
-    rb"(?:^|[;)]|\*/|\n|\b(?:as|analyze|explain|verbose))\s*+execute\b|pg_prepared_statements"
+    rb"(?:^|[;)]|\*/|\n|\b(?:as|analyze|explain|verbose))\s*+execute\b"
 ).search
 _match_query = re.compile(rb"%s(?:select|with)\b" % _GAP).match
 _match_name = re.compile(rb"(?!\d)%s++(?:\.(?!\d)%s++)++|seed" % (_WORD, _WORD)).fullmatch
@@ -100,12 +105,13 @@ _COMPUTED_NAME = "SQL that can compute the name of a setting"
 
 
 def _has_keyword(text: bytes) -> bool:
-    """Return whether `KEYWORD_PATTERN` matches. Its own search is several times slower."""
+    """Return whether `text` needs a scan. A search for `KEYWORD_PATTERN` is much slower."""
     characters = text.decode("latin-1")
     for keyword in _KEYWORDS:
         if keyword in characters:
             return True
-    return "e'" in characters and bool(_find_escape_string(text))
+    has_escapes = "e'" in characters and _find_escape_string(text)
+    return bool(has_escapes or ("set" in characters and _find_setting_hint(text)))
 
 
 @functools.lru_cache(maxsize=4096)
@@ -160,7 +166,9 @@ class TextFindings:
                 self.add_obstacle(_COMPUTED_NAME)
         for name in _find_read_names(text):  # A function that has set it may no longer exist.
             self._add_name(name)
-        if call := _find_opaque_call(text):
+        characters = text.decode("latin-1")
+        has_hint = "setseed" in characters or any(word in characters for word in _OPAQUE_KEYWORDS)
+        if has_hint and (call := _find_opaque_call(text)):
             self.add_obstacle(f"a use of {call[0].rstrip(b' (').decode()}")
         self.reads_sequences = self.reads_sequences or bool(find_sequence_read(text))
         return uses_parameter
@@ -266,11 +274,13 @@ class RequestScanner(TextFindings):
             self.add_obstacle(_COMPUTED_NAME)
 
     def _scan_query(self, query: bytes, allows_parameters: bool) -> bool:
-        if _find_block_hint(query) or (b"execute" in query and _find_function_hint(query)):
+        has_execution = b"execute" in query
+        if _find_block_hint(query) or (has_execution and _find_function_hint(query)):
             for body in list_block_bodies(query):
                 if body is None:
                     self.add_obstacle("a block of code in another language, or with escapes")
                 else:
                     self.scan_code(body, includes_executions=True)
-        self.executes_statements = self.executes_statements or bool(_find_statement_use(query))
+        if b"pg_prepared_statements" in query or (has_execution and _find_statement_use(query)):
+            self.executes_statements = True
         return self.scan_text(query, allows_parameters)
