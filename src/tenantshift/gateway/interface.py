@@ -16,6 +16,8 @@ from tenantshift.protocol.postgres import DatabaseLocation
 get_boot_time = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
 """The clock of leases. It is monotonic, and advances while the host is suspended."""
 
+ALPN_PROTOCOL = "postgresql"
+
 _Count = Annotated[int, Meta(ge=1)]
 _Seconds = Annotated[float, Meta(gt=0)]
 
@@ -49,6 +51,8 @@ class TlsContexts:
     for_servers: ssl.SSLContext | None = None
     """If set, TLS is requested on each TCP connection to a server."""
     is_required_for_servers: bool = False
+    certificate_hash: bytes = b""
+    """Binds a client's login to the certificate of `for_clients` (RFC 5929), unless it is empty."""
 
 
 class LeaseState(Protocol):

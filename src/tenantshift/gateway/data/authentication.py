@@ -73,7 +73,9 @@ async def _challenge_client(client: Connection, code: AuthenticationCode, body: 
     return response
 
 
-async def authenticate_client(client: Connection, role: str, admission: Admission) -> Secret:
+async def authenticate_client(
+    client: Connection, role: str, admission: Admission, certificate_hash: bytes
+) -> Secret:
     verifier = admission.verifier or ""
     if _MD5_VERIFIER.fullmatch(verifier):
         salt = secrets.token_bytes(4)
@@ -81,7 +83,7 @@ async def authenticate_client(client: Connection, role: str, admission: Admissio
         if hmac.compare_digest(response, _compute_md5_response(verifier, salt)):
             return Secret(role, verifier, b"", admission.stored_password)
     elif client_key := await _verify_scram_proof(
-        client, scram.parse_verifier(verifier) or _create_mock_verifier(role)
+        client, scram.parse_verifier(verifier) or _create_mock_verifier(role), certificate_hash
     ):
         return Secret(role, verifier, client_key, admission.stored_password)
     if not admission.is_fresh:  # The password may have changed, or the role may be new.
@@ -90,13 +92,16 @@ async def authenticate_client(client: Connection, role: str, admission: Admissio
     raise FatalError(SqlState.INVALID_PASSWORD, f'password authentication failed for user "{role}"')
 
 
-async def _verify_scram_proof(client: Connection, verifier: scram.Verifier) -> bytes | None:
+async def _verify_scram_proof(
+    client: Connection, verifier: scram.Verifier, certificate_hash: bytes
+) -> bytes | None:
     """Return the ClientKey, or None for a wrong password."""
-    response = await _challenge_client(client, AuthenticationCode.SASL, scram.MECHANISM + b"\0\0")
+    offer = (scram.BINDING_MECHANISM + b"\0" if certificate_hash else b"") + scram.MECHANISM
+    response = await _challenge_client(client, AuthenticationCode.SASL, offer + b"\0\0")
     mechanism, _, data = response.partition(b"\0")
-    if mechanism != scram.MECHANISM or int.from_bytes(data[:4]) != len(data) - 4:
+    if int.from_bytes(data[:4]) != len(data) - 4:
         raise ProtocolError("invalid SASL initial response")
-    exchange = scram.ServerExchange(verifier, data[4:])
+    exchange = scram.ServerExchange(verifier, mechanism, data[4:], certificate_hash)
     code = AuthenticationCode.SASL_CONTINUE
     result = exchange.verify_proof(await _challenge_client(client, code, exchange.server_first))
     if result is None:

@@ -85,7 +85,9 @@ class Connection(asyncio.Protocol):
             ):
                 connection.setsockopt(socket.IPPROTO_TCP, option, value)
 
-    def start_tls(self, context: ssl.SSLContext, server_hostname: str | None) -> None:
+    def start_tls(
+        self, context: ssl.SSLContext, server_hostname: str | None, handshake: bytes = b""
+    ) -> None:
         """Encrypt all further traffic. `server_hostname` is None on a client's connection."""
         if self.buffer:  # A third party could have injected it (CVE-2021-23214).
             raise ProtocolError("received unencrypted data after the SSL request")
@@ -94,6 +96,9 @@ class Connection(asyncio.Protocol):
         transport, tls_transport = self.transport, TlsTransport(self, context, server_hostname)
         transport.set_protocol(tls_transport)
         tls_transport.connection_made(transport)
+        if handshake:  # The start of the peer's handshake has already been read.
+            tls_transport.data_received(handshake)
+        self.update_reading()
 
     def close_transport(self) -> None:
         """Close the socket once it has sent what was written, or after a timeout."""

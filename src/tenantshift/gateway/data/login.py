@@ -19,9 +19,10 @@ from tenantshift.gateway.data.messages import (
     pack_integer,
     parse_startup_parameters,
 )
-from tenantshift.gateway.interface import Admission
+from tenantshift.gateway.interface import ALPN_PROTOCOL, Admission
 from tenantshift.protocol.gateways import READ_ONLY_SUFFIX
 
+_TLS_HANDSHAKE_TYPE = 22
 _FALSE_VALUES = (b"false", b"off", b"no", b"0")
 
 
@@ -63,6 +64,8 @@ async def read_startup(
     client: Connection, tls_context: ssl.SSLContext | None
 ) -> Startup | CancelRequest:
     uses_tls, allowed_requests = False, {SSL_REQUEST_CODE, GSS_REQUEST_CODE}
+    if is_direct := tls_context is not None and await _start_direct_tls(client, tls_context):
+        uses_tls, allowed_requests = True, set()
     while True:
         length = int.from_bytes(await client.read_bytes(4))
         packet = await client.read_body(length, MAX_SMALL_MESSAGE_BYTES)
@@ -76,6 +79,8 @@ async def read_startup(
             uses_tls, allowed_requests = True, set()
         else:
             client.send_bytes(b"N")
+    if is_direct and _get_alpn_protocol(client) != ALPN_PROTOCOL:  # Another protocol's client.
+        raise ProtocolError(f'a direct TLS connection requires the ALPN protocol "{ALPN_PROTOCOL}"')
     if code == CANCEL_REQUEST_CODE:  # libpq before version 17 sends it without TLS.
         return CancelRequest(body)
     if code >> 16 != PROTOCOL_VERSION >> 16:
@@ -107,6 +112,21 @@ async def read_startup(
         replication == b"database",
         is_read_only,
     )
+
+
+async def _start_direct_tls(client: Connection, context: ssl.SSLContext) -> bool:
+    """Return whether the client has begun with a handshake, as with `sslnegotiation=direct`."""
+    while not client.buffer:
+        await client.wait_for_input()
+    if client.buffer[0] != _TLS_HANDSHAKE_TYPE:
+        return False
+    client.start_tls(context, None, handshake=client.take_buffer())
+    return True
+
+
+def _get_alpn_protocol(client: Connection) -> str | None:
+    session: ssl.SSLObject = client.transport.get_extra_info("ssl_object")
+    return session.selected_alpn_protocol()
 
 
 def _negotiate_version(client: Connection, version: int, parameters: dict[bytes, bytes]) -> None:

@@ -269,7 +269,8 @@ class Proxy:
         rejection = admission.rejection
         if rejection is None or rejection.sqlstate != SqlState.INVALID_AUTHORIZATION:
             async with asyncio.timeout(settings.stall_timeout_s):
-                secret = await authenticate_client(session, startup.role, admission)
+                binding = self._context.tls.certificate_hash
+                secret = await authenticate_client(session, startup.role, admission, binding)
         if rejection:
             raise FatalError(rejection.sqlstate, rejection.message)
         return Login(startup, secret, admission, generation)

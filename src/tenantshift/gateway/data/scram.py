@@ -15,10 +15,12 @@ from tenantshift.gateway.data.errors import ProtocolError
 from tenantshift.protocol.password_hashes import SCRAM_VERIFIER
 
 MECHANISM = b"SCRAM-SHA-256"
+BINDING_MECHANISM = b"SCRAM-SHA-256-PLUS"
+_BINDING_HEADER = b"p=tls-server-end-point,,"
 
 _NONCE = rb"([\x21-\x2b\x2d-\x7e]+)"
 _KEY = rb"([A-Za-z0-9+/]{43}=)"
-_CLIENT_FIRST = re.compile(rb"([ny],,)(n=[^,]*,r=%s(?:,[^,]+)*)" % _NONCE)
+_CLIENT_FIRST = re.compile(rb"((?:[ny]|p=[^,]+),,)(n=[^,]*,r=%s(?:,[^,]+)*)" % _NONCE)
 _CLIENT_FINAL = re.compile(rb"(c=([^,]+),r=%s(?:,[^,]+)*),p=%s" % (_NONCE, _KEY))
 _SERVER_FIRST = re.compile(rb"r=%s,s=([^,]+),i=([1-9][0-9]{0,8})" % _NONCE)
 
@@ -57,11 +59,25 @@ def _build_server_final(server_key: bytes, transcript: bytes) -> bytes:
 
 
 class ServerExchange:
-    """The gateway's side of a client's login."""
+    """The gateway's side of a client's login.
 
-    def __init__(self, verifier: Verifier, client_first: bytes) -> None:
+    `certificate_hash` is empty unless the gateway has offered `BINDING_MECHANISM`.
+    """
+
+    def __init__(
+        self, verifier: Verifier, mechanism: bytes, client_first: bytes, certificate_hash: bytes
+    ) -> None:
         self._verifier = verifier
-        self._header, bare_message, nonce = _match_message(_CLIENT_FIRST, client_first).groups()
+        header, bare_message, nonce = _match_message(_CLIENT_FIRST, client_first).groups()
+        # With "y", the client has seen no such offer, so somebody has removed it.
+        choices = {(MECHANISM, b"n,,"): b""} | (
+            {(BINDING_MECHANISM, _BINDING_HEADER): certificate_hash}
+            if certificate_hash
+            else {(MECHANISM, b"y,,"): b""}
+        )
+        if (mechanism, header) not in choices:
+            raise ProtocolError("the SASL mechanism or its channel binding is not the offered one")
+        self._binding = base64.b64encode(header + choices[mechanism, header])
         self._nonce = nonce + _create_nonce()
         salt = base64.b64encode(verifier.salt)
         self.server_first = b"r=%s,s=%s,i=%d" % (self._nonce, salt, verifier.iteration_count)
@@ -70,7 +86,7 @@ class ServerExchange:
     def verify_proof(self, client_final: bytes) -> tuple[bytes, bytes] | None:
         """Return the ClientKey and the server's final message, or None for a wrong password."""
         signed_part, binding, nonce, proof = _match_message(_CLIENT_FINAL, client_final).groups()
-        if (binding, nonce) != (base64.b64encode(self._header), self._nonce):
+        if (binding, nonce) != (self._binding, self._nonce):
             raise ProtocolError("the SCRAM response has another nonce or channel binding")
         transcript, stored_key = self._transcript + b"," + signed_part, self._verifier.stored_key
         client_key = _apply_signature(base64.b64decode(proof), stored_key, transcript)

@@ -118,6 +118,8 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
         self._transport.resume_reading()
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
+        if name == "ssl_object":
+            return self._session
         return self._transport.get_extra_info(name, default)
 
     def is_closing(self) -> bool:

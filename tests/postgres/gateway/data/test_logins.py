@@ -1,11 +1,14 @@
 """Passwords, admission, startup parameters and TLS of the data plane."""
 
+import dataclasses
 import shutil
+import socket
 
 import psycopg
 import pytest
 
-from tenantshift.gateway.data import acquisition
+from tenantshift.gateway.data import acquisition, scram
+from tenantshift.gateway.data.errors import ProtocolError
 from tenantshift.gateway.data.messages import (
     PROTOCOL_VERSION,
     SSL_REQUEST_CODE,
@@ -13,13 +16,15 @@ from tenantshift.gateway.data.messages import (
     build_startup_packet,
 )
 from tenantshift.gateway.interface import Rejection, TlsContexts
+from tenantshift.gateway.settings import GatewaySettings, TlsSettings
+from tenantshift.gateway.tls import create_tls_contexts
 from tenantshift.launcher.certificates import CertificateAuthority
 from tenantshift.protocol.gateways import format_release_setting
 from tenantshift.protocol.password_hashes import derive_verifier
 from tenantshift.runtime.tls import create_client_context, create_server_context
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import fetch_value
-from tests.postgres.support.data_plane import PASSWORD
+from tests.postgres.support.data_plane import PASSWORD, WireClient
 
 MD5_ENCRYPTION = "SET password_encryption = md5"
 
@@ -259,3 +264,48 @@ def test_unencrypted_data_after_the_ssl_request_is_refused(start_proxy, tls_dire
     client.send_messages(build_packet(SSL_REQUEST_CODE), packet)
     assert client.socket.recv(1) == b"S"
     assert client.read_until() == "E(08P01)"
+
+
+@pytest.fixture
+def gateway_tls(tls_directory):
+    addresses = dict.fromkeys(("rpc_address", "http_address", "sql_address"), "")
+    settings = GatewaySettings(
+        name="gateway",
+        credentials_file="",
+        data_directory="",
+        orchestrator_addresses=("",),
+        tls_directory=str(tls_directory),
+        tls=TlsSettings(server_tls_sslmode="disable"),
+        **addresses,
+    )
+    return create_tls_contexts(settings)
+
+
+@pytest.mark.parametrize("negotiation", ["postgres", "direct"])
+@pytest.mark.parametrize("binding", ["require", "disable"])
+def test_channel_binding_and_direct_tls(start_proxy, gateway_tls, negotiation, binding):
+    proxy = start_proxy(tls=gateway_tls)
+    options = {"sslmode": "require", "sslnegotiation": negotiation, "channel_binding": binding}
+    assert fetch_value(proxy.connect(proxy.create_tenant(), **options), "SELECT 1") == 1
+
+
+def test_login_that_is_bound_to_another_certificate_fails(start_proxy, gateway_tls):
+    proxy = start_proxy(tls=dataclasses.replace(gateway_tls, certificate_hash=bytes(32)))
+    assert_login_fails(proxy, proxy.create_tenant(), "channel binding", channel_binding="require")
+
+
+def test_client_that_has_not_seen_the_offer_of_channel_binding_is_refused():
+    verifier = scram.Verifier(4096, b"salt", bytes(32), bytes(32))
+    scram.ServerExchange(verifier, scram.MECHANISM, b"y,,n=,r=nonce", b"")
+    with pytest.raises(ProtocolError):
+        scram.ServerExchange(verifier, scram.MECHANISM, b"y,,n=,r=nonce", bytes(32))
+
+
+def test_direct_tls_requires_its_alpn_protocol(start_proxy, gateway_tls, tls_directory):
+    connection = socket.create_connection(("127.0.0.1", start_proxy(tls=gateway_tls).port))
+    context = create_client_context(tls_directory)
+    with context.wrap_socket(connection, server_hostname="127.0.0.1") as encrypted:
+        client = WireClient(encrypted)
+        client.send_messages(build_startup_packet({b"user": b"app"}))
+        assert client.read_until() == "E(08P01)"
+        client.close()
