@@ -128,7 +128,12 @@ class AgentPrimary:
             driver.server, host, self.directory.confirmer, service.problems
         )
         self.sync = ServerSync(
-            driver, host, context.network, context.settings.instance_addresses, incarnation
+            driver,
+            host,
+            service.problems,
+            context.network,
+            context.settings.instance_addresses,
+            incarnation,
         )
         self.incarnation = incarnation
         self._host = host

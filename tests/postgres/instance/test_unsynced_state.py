@@ -307,3 +307,49 @@ def test_catalog_that_forgot_the_unsynced_state(create_cluster, catalog_disk, is
         cluster.run_json("region", "resume")
         cluster.create_tenants(TARGET, file_count=0)
         assert len(cluster.get_tenants()) == 2
+
+
+@pytest.mark.extended
+def test_sync_waits_for_a_statement_that_began_with_fsync_off(create_cluster):
+    with run_cluster(create_cluster) as cluster:
+        enter_unsynced(cluster)
+        with (
+            connect_to_server(cluster, TARGET) as holder,
+            connect_to_server(cluster, TARGET) as waiter,
+        ):
+            holder.execute("SELECT pg_advisory_lock(1)")
+            waiter.pgconn.send_query(b"SELECT pg_advisory_lock(1)")
+            request_durable(cluster, TARGET)
+            wait_for_problem(cluster, f"pid={waiter.info.backend_pid} has not turned fsync on")
+            assert cluster.get_servers()[TARGET]["sync_state"] == "syncing"
+            holder.close()
+            waiter.close()
+        wait_for_sync_state(cluster, TARGET, "durable")
+
+
+@pytest.mark.extended
+def test_new_ledger_is_served_only_with_fsync_on(create_cluster):
+    with run_cluster(create_cluster) as cluster:
+        enter_unsynced(cluster)
+        agents = [cluster.get_process(f"{TARGET}-{index}") for index in range(2)]
+        for agent in agents:
+            agent.kill()
+        with connect_to_server(cluster, TARGET) as connection:
+            connection.execute("DROP SCHEMA tenantshift CASCADE")
+        assert read_fsync_settings(cluster, TARGET) == {"off"}
+        cluster.start()
+        wait_until(lambda: cluster.get_servers()[TARGET]["incarnation"] == 2, "the ledger is new")
+        cluster.wait_until_in_sync()
+        assert read_fsync_settings(cluster, TARGET) == {"on"}
+
+
+@pytest.mark.extended
+def test_cordon_outlasts_an_erasure(create_cluster):
+    with run_cluster(create_cluster) as cluster:
+        enter_unsynced(cluster)
+        (instance,) = list_instances(cluster, TARGET)
+        instance.kill()
+        cluster.run_json("cordon", TARGET)
+        instance.start()
+        wait_until(lambda: cluster.get_servers()[TARGET]["incarnation"] == 2, "it is erased")
+        assert wait_for_sync_state(cluster, TARGET, "durable")["state"] == "cordoned"

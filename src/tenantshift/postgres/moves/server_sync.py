@@ -15,6 +15,7 @@ from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff import records
 from tenantshift.handoff.jobs import Jobs
 from tenantshift.handoff.primary import get_failpoint_names
+from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.postgres.moves.audit import list_unmanaged_data
 from tenantshift.postgres.moves.driver import PostgresDriver
 from tenantshift.postgres.sql.hosts import PrimaryHost, connect_with_timeout
@@ -68,6 +69,7 @@ class ServerSync:
         self,
         driver: PostgresDriver,
         host: PrimaryHost,
+        problems: ProblemBoard,
         network: Network,
         instance_addresses: Mapping[str, str],
         incarnation: int,
@@ -75,6 +77,7 @@ class ServerSync:
         self._driver = driver
         self._server = driver.server
         self._host = host
+        self._problems = problems
         self._network = network
         self._instance_addresses = instance_addresses
         self._incarnation = incarnation
@@ -142,8 +145,9 @@ class ServerSync:
             await self.jobs.wait(wait_seconds, "sync")
 
     async def _finish_sync(self) -> None:
-        await self._sync_instances()
-        await self._commit(records.SyncFinished())
+        with self._problems.tasks.track_failures("making the server durable"):
+            await self._sync_instances()
+            await self._commit(records.SyncFinished())
 
     async def _sync_instances(self) -> None:
         """While `fsync` is off, a checkpoint discards the requests to sync each file.
