@@ -16,7 +16,6 @@ from tenantshift.planner.simulation import Simulation, Timing
 from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import MEAN_FILE_COUNT, generate_region
 
-GROUPS_PER_SERVER = 40
 BUSY_TENANTS_PER_SECOND = 0.29
 STAGED_TENANTS_PER_SECOND = 1.8
 CUTOVER_SECONDS = 0.45
@@ -27,9 +26,9 @@ MOVE_BYTES_PER_SECOND = 110e6
 def build_region(options):
     """Returns servers that differ in use by at most a few percent, and the empty spares."""
     servers, inventories = generate_region(
-        options.seed, options.server_count, options.server_count * GROUPS_PER_SERVER
+        options.seed, options.server_count, options.server_count * options.group_count
     )
-    file_count = GROUPS_PER_SERVER * MEAN_FILE_COUNT
+    file_count = options.group_count * MEAN_FILE_COUNT
     for inventory in inventories.values():
         inventory.demand[:] *= [0, file_count / inventory.demand[:, FILES].sum(), 0, 1]
     for inventory in list(inventories.values())[: options.large_tenant_count]:
@@ -44,7 +43,7 @@ def build_region(options):
 
 def simulate_campaign(options, can_stage):
     servers, inventories = build_region(options)
-    group_size = options.tenants_per_server / GROUPS_PER_SERVER
+    group_size = options.tenants_per_server / options.group_count
     timing = Timing(
         move_files_per_second=1e9,
         move_bytes_per_second=MOVE_BYTES_PER_SECOND,
@@ -86,13 +85,14 @@ def main():
     parser.add_argument("--spare-count", type=int, default=0, help="further, empty servers")
     parser.add_argument("--tenants-per-server", type=int, default=1500)
     parser.add_argument("--large-tenant-count", type=int, default=0, help="of 1 TB each")
+    parser.add_argument("--group-count", type=int, default=40, help="on each server")
     parser.add_argument("--file-use", type=float, default=0.9)
     parser.add_argument("--hook-seconds", type=float, default=1800)
     parser.add_argument("--max-unavailable", type=int, default=10)
     parser.add_argument("--max-draining", type=int)
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
-    bound, tenant_count = compute_lower_bound(options), options.server_count * GROUPS_PER_SERVER
+    bound, tenant_count = compute_lower_bound(options), options.server_count * options.group_count
     for name, can_stage in (("chains", True), ("no staging", False)):
         result = simulate_campaign(options, can_stage)
         print(

@@ -55,6 +55,10 @@ than three chains made from free capacity. `--max-draining 3` gives both. The bo
 server is half empty while it drains or fills. A staged tenant occupies both servers throughout, so
 chains cannot reach it, least of all with a short hook.
 
+The model has no result for 1,000 servers at 95%. With 40 groups per server, a group is larger than a server's
+free capacity during the campaign, and the planner spent its time on evictions. With 300 groups, it did not finish
+in five minutes on a loaded machine. With 20 further empty servers and 40 groups, it took 19.5 h at 1.06 moves per tenant.
+
 With 8 tenants of 1 TB among the 167 servers, starting their servers right after the first drains took
 14.6 h instead of 15.2. Within a drain, the largest tenant already started first.
 
