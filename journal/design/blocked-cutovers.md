@@ -42,4 +42,4 @@ its parameters are constant, and the catalog records it before any server acts o
 
 - The first lock test lost its lock without an error. The test fleet used `transaction` pooling, which resets a backend between statements.
 - A worker that unlocks and at once locks again took 371 s to move. The gateways let a known holder take further locks, so that it cannot deadlock, and
-  their list of holders was 50 ms old.
+  their list of holders was 50 ms old. A holder's next lock now waits for a list that was read after it began to wait.

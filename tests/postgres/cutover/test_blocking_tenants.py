@@ -113,11 +113,14 @@ def run_overlapping_clients(cluster, tenant, run_job):
             stopped.set()
 
 
-def hold_lock(connection, key):
-    connection.execute("SELECT pg_advisory_lock(%s)", [key])
+def hold_locks(connection, key):
+    """The job needs a second lock to finish, and the next job follows without a gap."""
+    for lock_key in (key, -key):
+        connection.execute("SELECT pg_advisory_lock(%s)", [lock_key])
+        time.sleep(HOLD_SECONDS / 2)
     connection.execute(INSERT)
-    time.sleep(HOLD_SECONDS)
-    assert fetch_value(connection, "SELECT pg_advisory_unlock(%s)", key)
+    for lock_key in (key, -key):
+        assert fetch_value(connection, "SELECT pg_advisory_unlock(%s)", lock_key)
 
 
 def hold_transaction(connection, key):
@@ -168,12 +171,13 @@ def test_staged_move_holds_no_session_or_slot_and_its_end_removes_the_copy(clust
     wait_until(lambda: cluster.list_moves(tenant=tenant)[0]["phase"] == "rolled_back", "it ends")
 
 
-@pytest.mark.parametrize("run_job", [hold_transaction, hold_prepared_transaction])
+@pytest.mark.parametrize("run_job", [hold_locks, hold_transaction, hold_prepared_transaction])
 def test_tenant_that_is_always_within_a_job_moves_without_an_error(cluster, tenant, run_job):
     with run_overlapping_clients(cluster, tenant, run_job) as stop_clients:
-        assert wait_for_only_move(cluster, tenant, start_move(cluster, tenant))
+        blockers = wait_for_only_move(cluster, tenant, start_move(cluster, tenant))
         job_count = stop_clients()
     assert count_notes(cluster, tenant) == job_count
+    assert 1 <= len(blockers) <= 10  # At most 4 runs precede the deadline.
 
 
 def test_option_ends_a_lock_holder_with_the_open_transactions_but_no_prepared_one(cluster, tenant):

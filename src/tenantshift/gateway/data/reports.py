@@ -5,6 +5,7 @@ first statement, so a connection that serves both reports and writes is held onl
 wrong guess costs only time. See journal/design/long-reports.md.
 """
 
+import math
 import re
 from collections import Counter
 from collections.abc import Collection, Hashable, Iterator, Mapping
@@ -113,14 +114,24 @@ class ReportHold:
     """What one gateway has learned about a tenant's transactions since a move found a report."""
 
     def __init__(self) -> None:
-        self.lock_holder_pids: Collection[int] | None = None
-        """Unless None, the other sessions are also held before they take an advisory lock."""
+        self._lock_holder_pids: Collection[int] | None = None
+        self._holders_received_at = self._holders_read_after = 0.0
         self._transactions: dict[Session, _Transaction] = {}
         self._signatures: set[int] = set()  # of all transactions
         self._report_signatures: set[int] = set()
         self._write_signatures: set[int] = set()
         self._varied_report_counts = Counter[Hashable]()  # by session and by application
         self._unseen_report_at = 0.0
+
+    @property
+    def lock_holder_pids(self) -> Collection[int] | None:
+        """Unless None, the other sessions are also held before they take an advisory lock."""
+        return self._lock_holder_pids
+
+    @lock_holder_pids.setter
+    def lock_holder_pids(self, pids: Collection[int] | None) -> None:
+        self._holders_read_after = self._holders_received_at  # The agent reads between requests.
+        self._lock_holder_pids, self._holders_received_at = pids, get_boot_time()
 
     def mark_reports(self, sessions: Collection["Session"], queries: Mapping[int, str]) -> bool:
         """Learn from `PrepareSessions.reports`. Return whether the cutover should wait."""
@@ -178,7 +189,10 @@ class ReportHold:
         if transaction.prologue is None or held_seconds > min(max_seconds, MAX_REPORT_SECONDS):
             return False
         if self.lock_holder_pids is not None and _find_lock_function(statements[0]):
-            return not (session.backend and session.backend.pid in self.lock_holder_pids)
+            # An older list has the worker that has just released its lock, and would renew it.
+            is_current = (session.held_since or math.inf) < self._holders_read_after
+            pid = session.backend and session.backend.pid
+            return not (is_current and pid in self.lock_holder_pids)
         if transaction.has_written or (signature := hash(statements[0])) in self._write_signatures:
             return False
         client = _get_application(session) if transaction.is_read_only else session

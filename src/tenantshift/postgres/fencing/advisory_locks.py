@@ -10,7 +10,7 @@ from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.protocol.gateways import END_LOCK_HOLDERS_SETTING
 from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY, ROUTER_LOCK_KEY
 
-_REMEDY = "; release it, or run `tenantshift tenant pool-mode TENANT MODE --end-lock-holders`"
+_REMEDY = "; release it, or repeat the operation with --end-blocking-sessions"
 _OWN_KEYS = ", ".join(
     f"({key >> 32}::oid, {key & 0xFFFFFFFF}::oid, 1)" for key in (CUTOVER_LOCK_KEY, ROUTER_LOCK_KEY)
 )
