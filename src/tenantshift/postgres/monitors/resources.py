@@ -94,7 +94,7 @@ class ResourceMonitor:
         )
 
     async def _measure_primary(self) -> None:
-        usage_bytes = self._driver.get_usage().size_bytes
+        usage_bytes = self._get_stored_bytes()
         async with self._driver.server.borrow_session() as session:
             ((max_connections, client_count, slot_count),) = await session.fetch_rows(
                 _CAPACITY_QUERY
@@ -133,7 +133,7 @@ class ResourceMonitor:
             )
 
     async def _measure_standby(self, parameters: Mapping[str, Any]) -> _Measurement | None:
-        usage_bytes = self._driver.get_usage().size_bytes
+        usage_bytes = self._get_stored_bytes()
         with contextlib.suppress(TenantshiftError, TimeoutError):
             async with asyncio.timeout(STANDBY_INTERVAL_SECONDS):
                 with contextlib.closing(await SqlSession.connect(parameters)) as session:
@@ -147,9 +147,12 @@ class ResourceMonitor:
         for measurement in self._list_measurements():
             yield from measurement.disks.list_disks()
 
+    def _get_stored_bytes(self) -> int:
+        return self._driver.get_usage().size_bytes + self._driver.ledger.state.staged_size_bytes
+
     def _compute_free_bytes(self) -> int | None:
         """Subtract what was stored since each measurement. Without `df`, assume `byte_budget`."""
-        usage_bytes, limits = self._driver.get_usage().size_bytes, self._driver.ledger.state.limits
+        usage_bytes, limits = self._get_stored_bytes(), self._driver.ledger.state.limits
         capacities = [
             measurement.disks.compute_import_capacity()
             - max(usage_bytes - measurement.usage_bytes, 0)
