@@ -31,11 +31,20 @@ The patterns also match in strings, which covers function bodies and templates. 
   Other sessions' temporary functions are now skipped, and a client's `CREATE FUNCTION` is scanned when it is sent.
   A test that expected a disconnection had kept passing for that reason.
 
-**What remains.** The catalogs show only today's code. If another connection drops the only function that names a setting, after a session has called
-it and before any scan, the name is unknown. The names that are read are collected too, so this also needs that no policy, function or earlier statement reads it.
-The counters of deleted `pg_proc` rows would show a doubt, but each move's temporary functions raise them.
-
 The code is scanned before the pause. In the pause, one session for all compares the count and the `xmin` sum of the catalogs' rows.
+
+The first version ran every pattern on any text with `set`, so a 1 KB `UPDATE` took 143 µs of CPU time on a loaded machine. One pattern that skips a plain
+assignment brought that to 10 µs, and a short statement takes 1 µs.
+
+### What leaves no evidence
+
+The catalogs show only today's code, and a deployment can replace a function that a session has called. So the code is also read at a login, at most once a minute,
+each `CREATE FUNCTION` of a gateway's clients is recorded, and the findings accumulate. The names that are only read are collected too.
+
+Take two runs in which a direct connection creates a function, a session calls it, and it is dropped, all between two reads. In one it sets `app.x`, in the
+other nothing. The gateway sees the same messages and the same catalogs, and only `current_setting('app.x')` differs, for a name that it has never seen.
+It would have to end every moved session at its first read of an unknown name. The counters of deleted `pg_proc` rows lag, and each move's temporary functions raise them.
+An extension's C code is invisible in the same way. Its dynamic SQL is trusted, because otherwise no session of a PostGIS database would move.
 
 ## Prepared statements
 

@@ -1,13 +1,19 @@
 """Reads what a database's functions, views, policies and defaults can do to a session."""
 
 import asyncio
+import contextlib
+import functools
+import math
 
 from tenantshift.gateway.data.backend import Backend
-from tenantshift.gateway.data.hidden_state import KEYWORD_PATTERN, TextFindings
+from tenantshift.gateway.data.errors import BackendError
+from tenantshift.gateway.data.hidden_state import KEYWORD_PATTERN, MAX_NAME_COUNT, TextFindings
 from tenantshift.gateway.data.messages import build_own_statement
 from tenantshift.gateway.data.relation_oids import FIRST_USER_OID
+from tenantshift.gateway.interface import get_boot_time
 
 MAX_TEXT_LENGTH = 200_000
+LOGIN_CHECK_INTERVAL_SECONDS = 60.0
 
 # A temporary function is its own session's state, and a move creates some for itself.
 _IS_SHARED_FUNCTION = (
@@ -78,12 +84,40 @@ async def _scan_code(backend: Backend) -> TextFindings:
 
 
 class DatabaseCode:
-    """The findings of one tenant, which its sessions share."""
+    """The findings of one tenant. A session may have run code that is gone, so they accumulate."""
 
     def __init__(self) -> None:
         self._findings = TextFindings()
         self._version: object = None
         self._next_result: asyncio.Future[TextFindings | None] | None = None
+        self._checked_at = -math.inf
+        self._former_names: set[bytes] = set()
+        self._former_obstacle = "", -math.inf  # and the latest time at which it may have existed
+
+    def add_former_code(self, findings: TextFindings) -> None:
+        """Record code that the sessions which exist now may run, and a later read may not find."""
+        if len(self._former_names) < MAX_NAME_COUNT:
+            self._former_names |= findings.names
+        elif not findings.names <= self._former_names:
+            findings.add_obstacle(f"over {MAX_NAME_COUNT} custom settings")
+        if findings.obstacle:
+            self._former_obstacle = findings.obstacle, get_boot_time()
+            self._checked_at = -math.inf  # It may still exist for the sessions that start later.
+
+    def list_names(self) -> set[bytes]:
+        return self._findings.names | self._former_names
+
+    def get_former_obstacle(self, since: float) -> str:
+        obstacle, existed_at = self._former_obstacle
+        return obstacle if existed_at >= since else ""
+
+    async def check_at_login(self, backend: Backend) -> None:
+        """See the code before a deployment replaces it. A failure also fails the later probes."""
+        now = get_boot_time()
+        if self._findings.obstacle or now - self._checked_at > LOGIN_CHECK_INTERVAL_SECONDS:
+            self._checked_at = now
+            with contextlib.suppress(BackendError):
+                await self._refresh_findings(backend)
 
     async def read_findings(self, backend: Backend) -> TextFindings:
         """Return the findings of a read that starts after this call.
@@ -108,6 +142,12 @@ class DatabaseCode:
         rows = await backend.read_catalogs(build_own_statement(_VERSION_QUERY))
         if (version := (backend.target.location.epoch, rows)) != self._version:
             findings = await _scan_code(backend)
-            findings.add_names(self._findings.names)  # A session may have run the former code.
+            self.add_former_code(self._findings)
             self._findings, self._version = findings, version
         return self._findings
+
+
+@functools.lru_cache(maxsize=10_000)
+def get_database_code(tenant: str) -> DatabaseCode:
+    """The findings outlast a tenant's connections, so that short ones do not repeat the scan."""
+    return DatabaseCode()

@@ -9,13 +9,18 @@ compute a name is an obstacle to a transfer. See journal/design/session-transfer
 import functools
 import re
 import struct
+from collections.abc import Callable
 
+from tenantshift.gateway.data.dynamic_sql import (
+    ARGUMENTS_PATTERN,
+    STRING_PATTERN,
+    read_executed_template,
+)
 from tenantshift.gateway.data.messages import FUNCTION_CALL, PARSE
 from tenantshift.gateway.data.sql_text import (
     find_keyword_ends,
     list_block_bodies,
     remove_comments,
-    unquote_string,
 )
 
 MAX_NAME_COUNT = 1000
@@ -27,9 +32,6 @@ STREAM_OVERLAP_BYTES = 4096
 _GAP = rb"(?:\s|--[^\n\r]{0,1000}+(?![^\n\r])|/\*(?:[^*/]|\*(?!/)|/(?!\*)){0,1000}+\*/)*+"
 _WORD = rb"[\w$\x80-\xff]"
 _NAME_PART = rb'(?:"[^"]{1,200}+"|%s{1,200}+)' % _WORD
-_STRING = rb"(?:'(?:[^']|'')*+'|\$(?P<tag>\w*)\$(?s:.){0,10000}?\$(?P=tag)\$)"
-_FLAT_TEXT = rb"(?:[^'()\"$/-]|'[^'\\]*+'|\"[^\"]*+\"|\$\d|/(?!\*)|-(?!-))"
-_ARGUMENTS = rb"(?:%s|\((?:%s|\(%s*+\))*+\))" % (_FLAT_TEXT, _FLAT_TEXT, _FLAT_TEXT)
 _CAST = rb"(?:\s*+::\s*+(?:text|varchar|character varying))*+"
 
 _OPAQUE_KEYWORDS = ('u&"', "dblink_", "_to_xml", "ts_stat", "ts_rewrite", "crosstab")
@@ -55,42 +57,18 @@ _find_calls = re.compile(
     rb"e?'+(?P<name>[\w$.]*+)'+%(cast)s\s*+,"
     rb"|(?P<local>%(arguments)s{1,2000}?,\s*+true\s*+\))"
     rb"|(?P<parameter>\$\d+%(cast)s\s*+,)))?"
-    % {b"gap": _GAP, b"cast": _CAST, b"arguments": _ARGUMENTS}
+    % {b"gap": _GAP, b"cast": _CAST, b"arguments": ARGUMENTS_PATTERN}
 ).finditer
 _find_read_names = re.compile(rb"current_setting\"?\s*+\(\s*+e?'+([\w$.]++)'").findall
 _find_opaque_call = re.compile(
     rb"\b(?:setseed|dblink_connect\w*|ts_rewrite)\b|u&\""
-    rb"|\b(?:query_to_xml\w*|ts_stat|crosstab\d?)\"?\s*+\((?!\s*+%s\s*+[,)])" % _STRING
+    rb"|\b(?:query_to_xml\w*|ts_stat|crosstab\d?)\"?\s*+\((?!\s*+%s\s*+[,)])" % STRING_PATTERN
 ).search
 _find_block_hint = re.compile(
     rb"do(?<!\wdo)(?!%s)%s(?:language|[$']|e'|/\*|--)" % (_WORD, _GAP)
 ).search
 _find_function_hint = re.compile(rb"\b(?:function|procedure)\b").search
 _find_execution_hints = re.compile(rb"\bexecute\b").finditer
-_match_static_execution = re.compile(
-    rb"\s++(?:function|procedure)\s++[\w.\"]++\s*+\(|\s++on\s"  # in CREATE TRIGGER or GRANT
-).match
-_match_format = re.compile(
-    rb"\s*+format\s*+\(\s*+(?P<string>%s)\s*+(?:,%s*+)?\)" % (_STRING, _ARGUMENTS)
-).match
-_match_operand = re.compile(
-    rb"\s*+(?:(?P<string>%s)|(?P<name>[\w.]++)(?:\s*+\(%s*+\))?)(?:::\w++)?\s*+(?P<operator>\|\|)?"
-    % (_STRING, _ARGUMENTS)
-).match
-_SUBSTITUTIONS = {b"quote_ident": b"%i", b"quote_literal": b"%l", b"quote_nullable": b"%l"}
-_replace_unquoted_names = re.compile(
-    rb"(?<=[\w.])%[\d$]*+s|%[\d$]*+s(?=[\w.])"
-    rb"|\b(into|update|table|exists|truncate|sequence|schema|index|view)(\s++)%[\d$]*+s"
-).sub
-_match_execution_end = re.compile(rb"\s*+(?:;|(?:into|using|loop)\b)").match
-_IDENTIFIER_VALUE = rb"%[\d$]*+i"
-_remove_table_names = re.compile(
-    rb"\b(?:into|on|table|exists|references|only|copy|view)\s++(?:[\w.\"]|%s)++" % _IDENTIFIER_VALUE
-).sub
-_find_computed_part = re.compile(
-    rb"%%[\d$*-]*+s|%s[\w\"]*+\s*+\(" % _IDENTIFIER_VALUE  # Unquoted text, or a function's name
-    + rb"|(?:^|;)\s*+(?:[%/-]|do\b|set\s++(?:session\s++)?[\w.\"]*+%)"
-).search
 find_sequence_read = re.compile(rb"val(?:(?<=currval)|(?<=lastval))\b").search
 _find_statement_use = re.compile(
     rb"(?:^|[;)]|\*/|\n|\b(?:as|analyze|explain|verbose))\s*+execute\b"
@@ -118,26 +96,6 @@ def _has_keyword(text: bytes) -> bool:
 def _is_plain_parse(body: bytes) -> bool:
     """Applications repeat their parameterized statements."""
     return not _has_keyword(body.lower())
-
-
-def _read_template(code: bytes, offset: int) -> bytes | None:
-    """Return the expression at `offset` as a template for `format`, if it is one.
-
-    An unquoted value in the position of a name counts as a name.
-    """
-    if match := _match_format(code, offset):
-        template, offset = unquote_string(match["string"]), match.end()
-    else:
-        parts = []
-        while match := _match_operand(code, offset):
-            string, offset = match["string"], match.end()
-            value = unquote_string(string) if string else _SUBSTITUTIONS.get(match["name"], b"%s")
-            parts.append(value)
-            if not match["operator"]:
-                break
-        template = b"".join(parts)
-    is_complete = _match_execution_end(code, offset)
-    return _replace_unquoted_names(rb"\1\2%i", template) if is_complete else None
 
 
 class TextFindings:
@@ -174,10 +132,7 @@ class TextFindings:
         return uses_parameter
 
     def scan_code(self, code: bytes, includes_executions: bool) -> None:
-        """Scan a lowercase function body.
-
-        An `EXECUTE` is harmless only with a template whose values are names or literals.
-        """
+        """Scan a lowercase function body."""
         # The end of such a string depends on `standard_conforming_strings`.
         if b"\\'" in code:
             offsets = [match.end() for match in _find_execution_hints(code)]
@@ -186,16 +141,10 @@ class TextFindings:
             offsets = find_keyword_ends(code, b"execute") if b"execute" in code else []
         self.scan_text(code)
         for offset in offsets if includes_executions else ():
-            if not _match_static_execution(code, offset):
-                template = _read_template(code, offset)
-                if not template or _find_computed_part(_remove_table_names(b"table", template)):
-                    self.add_obstacle("an EXECUTE of computed SQL")
-                    return
-                self.scan_text(template)
-
-    def add_names(self, names: set[bytes]) -> None:
-        for name in names:
-            self._add_name(name)
+            if (template := read_executed_template(code, offset)) is None:
+                self.add_obstacle("an EXECUTE of computed SQL")
+                return
+            self.scan_text(template)
 
     def add_obstacle(self, obstacle: str) -> None:
         self.obstacle = self.obstacle or obstacle
@@ -214,8 +163,10 @@ class TextFindings:
 class RequestScanner(TextFindings):
     """Scans the messages of one client."""
 
-    def __init__(self) -> None:
+    def __init__(self, on_definition: Callable[[TextFindings], None] = lambda _: None) -> None:
+        """`on_definition` gets the findings of each function that other sessions can call."""
         super().__init__()
+        self._on_definition = on_definition
         self.executes_statements = False
         """Whether the client's SQL has named a prepared statement or their view."""
         self.setting_statements: set[bytes] = set()
@@ -238,13 +189,14 @@ class RequestScanner(TextFindings):
             self.scan_part(body, is_last=False)
         elif kind == PARSE and len(body) <= MAX_CACHED_PARSE_BYTES and _is_plain_parse(body):
             pass
-        elif _has_keyword(text := body.lower()) and not self.obstacle:
+        elif _has_keyword(text := body.lower()):
             query = text.split(b"\0", 2)[kind == PARSE and b"\0" in text]
             if self._scan_query(query, kind == PARSE and bool(_match_query(query))):
                 self.setting_statements.add(body.partition(b"\0")[0])
             count = len(self.setting_statements)
             if count > MAX_NAME_COUNT or (count and self.executes_statements):
                 self.add_obstacle(_COMPUTED_NAME)
+                self.setting_statements.clear()
 
     def scan_part(self, part: bytes, is_last: bool) -> None:
         text = self.stream_tail + part.lower()
@@ -274,13 +226,20 @@ class RequestScanner(TextFindings):
             self.add_obstacle(_COMPUTED_NAME)
 
     def _scan_query(self, query: bytes, allows_parameters: bool) -> bool:
-        has_execution = b"execute" in query
-        if _find_block_hint(query) or (has_execution and _find_function_hint(query)):
-            for body in list_block_bodies(query):
+        if _find_block_hint(query) or (b"create" in query and _find_function_hint(query)):
+            for body, is_shared in list_block_bodies(query):
+                findings = TextFindings()
                 if body is None:
-                    self.add_obstacle("a block of code in another language, or with escapes")
+                    findings.add_obstacle("a block of code in another language, or with escapes")
                 else:
-                    self.scan_code(body, includes_executions=True)
-        if b"pg_prepared_statements" in query or (has_execution and _find_statement_use(query)):
+                    findings.scan_code(body, includes_executions=True)
+                if is_shared:
+                    self._on_definition(findings)
+                self.add_obstacle(findings.obstacle)
+                for name in findings.names:
+                    self._add_name(name)
+        if b"pg_prepared_statements" in query or (
+            b"execute" in query and _find_statement_use(query)
+        ):
             self.executes_statements = True
         return self.scan_text(query, allows_parameters)

@@ -188,7 +188,7 @@ class Session(Connection):
         if self.is_write_blocked:
             backend.update_reading()
         if backend.target.pool_mode is PoolMode.SESSION and self.state is None:
-            self.is_pinned, self.state = True, SessionState()
+            self.is_pinned, self.state = True, SessionState(self.tenant.code)
 
     def _detach_backend(self, backend: Backend) -> None:
         self.backend = self.peer = backend.session = backend.peer = None

@@ -7,7 +7,8 @@ journal/design/session-transfer.md.
 from collections import defaultdict
 
 from tenantshift.gateway.data.backend import Backend
-from tenantshift.gateway.data.hidden_state import RequestScanner, TextFindings
+from tenantshift.gateway.data.database_code import DatabaseCode
+from tenantshift.gateway.data.hidden_state import RequestScanner
 from tenantshift.gateway.data.messages import (
     OWN_STATEMENT,
     build_own_statement,
@@ -93,18 +94,20 @@ async def list_statements(backend: Backend, statements: StatementRegistry) -> No
 class SessionState:
     """The state of a client with `session` pooling, other than its prepared statements."""
 
-    def __init__(self) -> None:
-        self.scanner = RequestScanner()
+    def __init__(self, code: DatabaseCode) -> None:
+        self.started_at = get_boot_time()
+        self.scanner = RequestScanner(code.add_former_code)
+        self._code = code
         self.channels: list[bytes] = []
         self._transient_objects: dict[bytes, bytes] = {}  # the oldest one's identity, by kind
         self._transient_since = 0.0
         self._assignments = b""  # the messages that restore the settings
 
-    async def read_from_backend(
-        self, backend: Backend, statements: StatementRegistry, code: TextFindings
-    ) -> str:
+    async def read_from_backend(self, backend: Backend, statements: StatementRegistry) -> str:
         """Return a description of state that cannot be carried, or an empty text."""
-        query = build_own_statement(_STATE_QUERY, b" ".join(self.scanner.names | code.names))
+        query = build_own_statement(
+            _STATE_QUERY, b" ".join(self.scanner.names | self._code.list_names())
+        )
         rows = await _read_rows(backend, query, _SETTINGS_STATEMENT)
         _apply_listing(rows, backend, statements)
         self.channels = list(rows[b"channel"])

@@ -84,8 +84,11 @@ def find_keyword_ends(text: bytes, keyword: bytes) -> list[int]:
     return [offset + len(token) for offset, token in _read_tokens(text) if token == keyword]
 
 
-def list_block_bodies(text: bytes) -> Iterator[bytes | None]:
-    """Yield the body of each `DO` and function in lowercase `text`, or None if it is unreadable."""
+def list_block_bodies(text: bytes) -> Iterator[tuple[bytes | None, bool]]:
+    """Yield the body of each `DO` and function in lowercase `text`, and whether others can call it.
+
+    A body is None if it has escapes, or is a `DO` in another language.
+    """
     for tokens, _ in _split_statements(text):
         words = [token for _, token in tokens]
         if words[:1] == [b"do"]:
@@ -93,11 +96,12 @@ def list_block_bodies(text: bytes) -> Iterator[bytes | None]:
                 word for word in words[1:] if word.strip(b"'\"") not in (b"language", b"plpgsql")
             ]
             is_plain = len(rest) == 1 and _match_plain_string(rest[0])
-            yield unquote_string(rest[0]) if is_plain else None
+            yield unquote_string(rest[0]) if is_plain else None, False
         elif words[:1] == [b"create"] and {b"function", b"procedure"} & {*words[1:4]}:
             for keyword, body in itertools.pairwise(words):
                 if keyword == b"as" and body.endswith((b"'", b"$")):
-                    yield unquote_string(body) if _match_plain_string(body) else None
+                    is_shared = b"pg_temp" not in words[:5]
+                    yield unquote_string(body) if _match_plain_string(body) else None, is_shared
 
 
 def unquote_string(literal: bytes) -> bytes:

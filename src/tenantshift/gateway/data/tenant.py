@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 from tenantshift.concurrency.tasks import discard_future
 from tenantshift.gateway.data.backend import Backend
 from tenantshift.gateway.data.context import Context
-from tenantshift.gateway.data.database_code import DatabaseCode
+from tenantshift.gateway.data.database_code import get_database_code
 from tenantshift.gateway.data.errors import FatalError, SqlState
 from tenantshift.gateway.data.hidden_state import find_sequence_read
 from tenantshift.gateway.data.listeners import Listeners
@@ -63,7 +63,7 @@ class Tenant:
         self.sessions: set[Session] = set()
         self.pools: dict[Hashable, Pool] = {}  # by role, or by role and standby
         self.standby_reads = StandbyReads(context)
-        self.code = DatabaseCode()
+        self.code = get_database_code(name)
         self.listeners = Listeners()
         self.reports: ReportHold | None = None
         self._report_timer: asyncio.TimerHandle | None = None

@@ -19,6 +19,7 @@ from tenantshift.gateway.data.messages import (
 )
 from tenantshift.gateway.data.session_state import list_statements
 from tenantshift.gateway.data.sql_text import list_statement_texts
+from tenantshift.protocol.gateways import PoolMode
 
 if TYPE_CHECKING:
     from tenantshift.gateway.data.session import Session
@@ -60,6 +61,8 @@ async def restore_session(session: "Session", backend: Backend) -> None:
         await reset_backend(session.context, backend, queries)
     elif queries:
         await backend.run_reset(build_message(QUERY, queries + b"\0"))
+    if not session.is_greeted and backend.target.pool_mode is PoolMode.SESSION:
+        await session.tenant.code.check_at_login(backend)
     state, statements = session.state, session.statements
     if messages := (state.build_assignments() if state else b"") + statements.build_placeholders():
         try:
@@ -81,11 +84,11 @@ async def read_session_state(session: "Session", backend: Backend, is_moving: bo
         await list_statements(backend, session.statements)
         return "" if session.statements.is_complete else "a prepared statement that is too large"
     findings = await session.tenant.code.read_findings(backend)
-    if findings.obstacle:
-        return findings.obstacle
+    if obstacle := findings.obstacle or session.tenant.code.get_former_obstacle(state.started_at):
+        return obstacle
     if (findings.reads_sequences or state.scanner.reads_sequences) and not is_moving:
         return "a use of currval or lastval"
-    obstacle = await state.read_from_backend(backend, session.statements, findings)
+    obstacle = await state.read_from_backend(backend, session.statements)
     return obstacle or (LISTEN_OBSTACLE if state.channels else "")
 
 

@@ -1,6 +1,7 @@
 """A `session` client keeps its state on another backend, or gets an error."""
 
 import asyncio
+import contextlib
 import random
 
 import psycopg
@@ -144,6 +145,27 @@ def test_function_that_is_created_after_a_transfer_is_scanned(proxy):
     client.execute("SELECT log_in('')")
     proxy.transfer_sessions(tenant)
     assert fetch_value(client, READ_USER) == "42"
+
+
+@pytest.mark.parametrize("is_created_later", [False, True])
+@pytest.mark.parametrize("is_computed", [False, True])
+def test_function_that_another_client_has_dropped_still_counts(
+    proxy, is_created_later, is_computed
+):
+    assignment = "set_config(key, '42', false)" if is_computed else SET_USER
+    definition = create_function(f"PERFORM {assignment}")
+    tenant, client = connect_session(proxy, "" if is_created_later else definition)
+    with proxy.connect(tenant) as deployment:
+        deployment.execute(definition if is_created_later else "")
+        client.execute("SELECT log_in('app.user_id')")
+        deployment.execute("DROP FUNCTION log_in")
+    proxy.transfer_sessions(tenant)
+    with pytest.raises(psycopg.errors.AdminShutdown) if is_computed else contextlib.nullcontext():
+        assert fetch_value(client, READ_USER) == "42"
+
+    later_client = proxy.connect(tenant)
+    proxy.transfer_sessions(tenant)
+    assert fetch_value(later_client, READ_USER) is None
 
 
 @pytest.mark.parametrize(
