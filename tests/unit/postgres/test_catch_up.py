@@ -90,7 +90,7 @@ def test_faster_tenant_keeps_half_of_the_copys_rate(load):
 
 
 @pytest.mark.parametrize(
-    ("idle_seconds", "attempt_count", "expected_count"), [(0, 1, 1), (5, 1, 2), (0, 2, 2)]
+    ("idle_seconds", "attempt_count", "expected_count"), [(3, 1, 1), (9, 1, 2), (0, 2, 2)]
 )
 def test_freeze_directly_follows_a_recent_verifying_round_with_few_rows(
     idle_seconds, attempt_count, expected_count
@@ -99,6 +99,14 @@ def test_freeze_directly_follows_a_recent_verifying_round_with_few_rows(
     model.idle_seconds = idle_seconds
     assert catch_up(model, attempt_count=attempt_count) == (1, None)
     assert model.round_count == expected_count
+
+
+@pytest.mark.parametrize(("fixed_seconds", "is_blocked"), [(0.2, False), (1.5, True)])
+def test_tenant_without_a_slot_is_throttled_unless_its_scan_is_long(fixed_seconds, is_blocked):
+    model = TenantModel(2 * COPY_RATE, fixed_seconds)
+    model.stream.is_started, model.stream.obstacle = False, "a transaction is open"
+    slowdown, error = catch_up(model)
+    assert (slowdown == 1, isinstance(error, CutoverBlockedError)) == (is_blocked, is_blocked)
 
 
 def test_move_that_may_not_cut_over_does_not_throttle():

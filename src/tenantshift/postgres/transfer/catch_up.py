@@ -10,7 +10,6 @@ from tenantshift.postgres.transfer.write_throttle import TenantThrottle
 from tenantshift.protocol.errors import (
     CutoverBlockedError,
     FailureCause,
-    MoveWaitingError,
     RefusedError,
     TenantshiftError,
 )
@@ -21,11 +20,11 @@ MIN_ROUND_SPEEDUP = 1.25
 """Catching up ends when a round is short, or is not this much faster than the one before it."""
 MAX_NEGLIGIBLE_ROW_COUNT = 200
 """It also ends after a round with fewer rows, whose duration is that of its fixed costs."""
-MAX_IDLE_SECONDS = 0.5
-"""The freeze directly follows a second round like that, if it has ended this recently."""
+MAX_IDLE_SECONDS = 5.0
+"""The freeze directly follows a second round this recent, if as few rows are expected by then."""
 MIN_SLOT_WAIT_SECONDS = 1.0
-MAX_UNSTREAMED_ROUND_SECONDS = 1.0
-"""A `stream` move without a slot cuts over nevertheless if its rounds are this short."""
+UNSTREAMED_PAUSE_FRACTION = 0.2
+"""A `stream` move without a slot cuts over nevertheless if a round takes this part of the limit."""
 UNSTREAMED_RETRY_SECONDS = 30.0
 ROUND_PAUSE_FRACTION = 0.5
 """A slot, and then throttling, shorten a round that exceeds this part of `max_write_pause_ms`."""
@@ -62,7 +61,8 @@ class CatchUp:
         self._max_seconds = move.max_write_pause_ms / 1000
         self._may_cut_over = may_cut_over
         self._goal_seconds = self._max_seconds * ROUND_PAUSE_FRACTION
-        self._needs_stream = self._has_few_rows = self._may_skip_rounds = False
+        self._needs_stream = self._may_skip_rounds = False
+        self._row_count, self._written_seconds = 0, 1.0  # of the last round
         self._change_counts = (0, 0)  # the stream's, at the start of the last two rounds
         self._is_shrinking = self._is_throttling = False  # as of the last round
         self._started_at: float | None = None  # of the last round, in the throttle's tenant time
@@ -84,7 +84,7 @@ class CatchUp:
         seconds = rounds.last_round_seconds
         self._is_shrinking = seconds * MIN_ROUND_SPEEDUP <= previous_seconds
         row_count = rounds.copied_row_count - initial_row_count
-        self._has_few_rows = row_count <= MAX_NEGLIGIBLE_ROW_COUNT
+        self._row_count, self._written_seconds = row_count, written_seconds
         fraction = BULK_PAUSE_FRACTION if row_count >= MIN_BULK_ROW_COUNT else ROUND_PAUSE_FRACTION
         self._may_skip_rounds = is_first
         self._is_throttling = (
@@ -115,33 +115,39 @@ class CatchUp:
         """Return once a round fits into `max_write_pause_ms`, or raise the reason why none does."""
         rounds, stream = self._rounds, self._rounds.stream
         may_skip_rounds, self._may_skip_rounds = self._may_skip_rounds, False
-        if may_skip_rounds and self._is_minimal() and rounds.get_idle_seconds() < MAX_IDLE_SECONDS:
+        if may_skip_rounds and self._is_minimal() and self._is_backlog_negligible():
             return
         if stream and self._needs_stream and not stream.is_started:
             await stream.try_start(MIN_SLOT_WAIT_SECONDS)
             if stream.is_started:
                 await self.copy_changes()  # The stream covers the rounds after this one.
             elif rounds.get_idle_seconds() < UNSTREAMED_RETRY_SECONDS:
-                raise MoveWaitingError(stream.obstacle)
+                raise CutoverBlockedError(stream.obstacle)
         seconds = await self._repeat_rounds()
         if seconds > self._goal_seconds and not stream and self._move.strategy is Strategy.STREAM:
             stream = rounds.stream = await self._start_stream(MIN_SLOT_WAIT_SECONDS)
             await self.copy_changes()
             seconds = await self._repeat_rounds()
         if stream and not stream.is_started:
-            self._needs_stream = seconds > min(MAX_UNSTREAMED_ROUND_SECONDS, self._max_seconds)
+            self._needs_stream = seconds > self._max_seconds * UNSTREAMED_PAUSE_FRACTION
             if self._needs_stream:
-                raise MoveWaitingError(stream.obstacle)
+                await self._throttle.release(has_failed=True)
+                raise CutoverBlockedError(stream.obstacle)
         elif seconds > self._max_seconds and (
             self._may_cut_over() or not self._is_limited_by_writes(seconds)
         ):
             await self._throttle.release(has_failed=True)
             raise self._build_pause_error(seconds)
 
+    def _is_backlog_negligible(self) -> bool:
+        idle_seconds = self._rounds.get_idle_seconds()
+        expected_count = self._row_count * idle_seconds / self._written_seconds
+        return idle_seconds < MAX_IDLE_SECONDS and expected_count <= MAX_NEGLIGIBLE_ROW_COUNT
+
     def _is_minimal(self) -> bool:
         """Return whether the last round fits into a pause, and no further one would be shorter."""
         seconds = self._rounds.last_round_seconds
-        is_short = seconds < SHORT_ROUND_SECONDS or self._has_few_rows
+        is_short = seconds < SHORT_ROUND_SECONDS or self._row_count <= MAX_NEGLIGIBLE_ROW_COUNT
         return is_short and seconds <= self._goal_seconds
 
     def _count_changes(self) -> int:
@@ -149,6 +155,8 @@ class CatchUp:
         stream = self._rounds.stream
         if not stream or self._rounds.recopied_keyless_tables:
             return 0
+        if not stream.is_started:  # A scan has deleted and sent each updated row.
+            return self._row_count // 2
         return stream.change_count - self._change_counts[0]
 
     def _is_limited_by_writes(self, round_seconds: float) -> bool:
