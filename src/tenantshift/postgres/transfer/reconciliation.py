@@ -23,7 +23,13 @@ from tenantshift.postgres.transfer.messages import (
     VerifyTable,
 )
 from tenantshift.postgres.transfer.reader import SourceReader
-from tenantshift.postgres.transfer.row_hashes import RowHashes, RowMask, decode_mask, locate_rows
+from tenantshift.postgres.transfer.row_hashes import (
+    RowHashes,
+    RowMask,
+    count_rows,
+    decode_mask,
+    locate_rows,
+)
 from tenantshift.postgres.transfer.rows import RowCopier, build_locator_condition, describe_table
 from tenantshift.postgres.transfer.sender import BATCH_BYTES, StepSender
 from tenantshift.postgres.transfer.server_hashes import build_hash_scan
@@ -133,8 +139,8 @@ class TableReconciler:
         """Return False if `table` must be replaced. `result` is that of its `CompareRows`."""
         if result == UNUSABLE_ROWS:
             return False
-        mask = decode_mask(result, digest.row_count)
-        if await self._send_selected_rows(table, mask) != mask.sum():
+        mask = decode_mask(result)
+        if await self._send_selected_rows(table, mask) != count_rows(mask):
             return False  # A rewrite has moved the rows since their scan.
         await self._sender.add_step(FinishTable(table.name, table, None))
         await self._sender.add_step(VerifyTable(describe_table(table), table, str(digest)))

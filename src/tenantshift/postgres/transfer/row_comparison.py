@@ -12,6 +12,7 @@ from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.row_hashes import (
     RowHashes,
     RowMask,
+    count_rows,
     encode_mask,
     find_unmatched_rows,
     locate_rows,
@@ -19,7 +20,7 @@ from tenantshift.postgres.transfer.row_hashes import (
 from tenantshift.postgres.transfer.server_hashes import build_hash_scan
 from tenantshift.postgres.transfer.writer import build_deletion
 
-MAX_RESULT_BYTES = 8 << 20
+MAX_RESULT_BYTES = 32 << 20
 
 
 async def _fetch_bytes(session: SqlSession, query: str) -> bytes:
@@ -64,7 +65,7 @@ class RowComparer:
             missing, surplus = await asyncio.to_thread(find_unmatched_rows, *arrays)
         result = await asyncio.to_thread(encode_mask, missing)
         # Deleting most of the rows takes longer than loading the others again.
-        if 2 * surplus.sum() > len(surplus) or len(result) > MAX_RESULT_BYTES:
+        if 2 * count_rows(surplus) > own.digest.row_count or len(result) > MAX_RESULT_BYTES:
             return messages.UNUSABLE_ROWS
         await self._delete_rows(session, step.table, surplus)
         return result

@@ -5,27 +5,33 @@ index and no record of earlier changes. See journal/design/postgres-resumable-co
 """
 
 import base64
+import contextlib
+import itertools
 import tempfile
 import zlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tenantshift.postgres.sql.binary_copy import RowDigest
+from tenantshift.protocol.errors import RefusedError
 
 MAX_MEMORY_BYTES = 1 << 20
-"""The hashes of a larger table are in a temporary file."""
-ROWS_PER_PASS = 4 << 20
+"""A larger array is in a temporary file."""
+ROWS_PER_PARTITION = 2 << 20
 """A comparison needs about 80 bytes of memory for each."""
 PAGES_PER_QUERY = 4096
 POSITION_BATCH_SIZE = 5000
 
 _HASH = np.dtype(">u8")
+_ENTRY = np.dtype([("hash", np.uint64), ("index", np.intp)])
 _POSITION = np.dtype([("page", ">u4"), ("item", ">u2")])  # the binary form of `tid`
 
 Hashes = NDArray[np.uint64]
-RowMask = NDArray[np.bool_]
+RowMask = NDArray[np.uint8]
+"""One bit for each row, as from `np.packbits`."""
 PageReader = Callable[[range], Awaitable[bytes]]
 
 
@@ -33,7 +39,33 @@ def _divide_pages(page_count: int) -> Iterator[range]:
     return (range(page, page + PAGES_PER_QUERY) for page in range(0, page_count, PAGES_PER_QUERY))
 
 
-class RowHashes:
+class SpooledArray:
+    """Grows by `add_bytes`, and is then read once."""
+
+    def __init__(self, dtype: np.dtype[Any]) -> None:
+        self._dtype = dtype
+        self._file = tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES)  # noqa: SIM115
+
+    def close(self) -> None:
+        with contextlib.suppress(OSError):
+            self._file.close()
+
+    def add_bytes(self, data: bytes) -> None:
+        try:
+            self._file.write(data)
+            self._file.flush()
+        except OSError as error:
+            raise RefusedError(f"the agent cannot store hashes in its TMPDIR: {error}") from None
+
+    def get_array(self) -> NDArray[Any]:
+        is_file = self._file.tell() > MAX_MEMORY_BYTES
+        self._file.seek(0)
+        if is_file:
+            return np.memmap(self._file, self._dtype, "r")
+        return np.frombuffer(self._file.read(), self._dtype)
+
+
+class RowHashes(SpooledArray):
     """The hashes of a table's rows, in the order of their scan.
 
     They have a random seed, so a collision is independent of one in `digest`, which verifies the
@@ -41,11 +73,8 @@ class RowHashes:
     """
 
     def __init__(self) -> None:
+        super().__init__(_HASH)
         self.digest = RowDigest()
-        self._file = tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES)  # noqa: SIM115
-
-    def close(self) -> None:
-        self._file.close()
 
     async def scan_table(self, page_count: int, read_hashes: PageReader) -> None:
         """`read_hashes` returns the result of `build_hash_scan` for some pages."""
@@ -54,31 +83,25 @@ class RowHashes:
             self.digest = self.digest.combine(RowDigest(len(pairs), int(pairs[:, 1].sum())))
             self.add_bytes(pairs[:, 0].tobytes())
 
-    def add_bytes(self, data: bytes) -> None:
-        """`data` is a part of another instance's `get_array`."""
-        self._file.write(data)
 
-    def get_array(self) -> Hashes:
-        """Call once, after the last addition."""
-        is_file = self._file.tell() > MAX_MEMORY_BYTES
-        self._file.seek(0)
-        if is_file:
-            return np.memmap(self._file, _HASH, "r")
-        return np.frombuffer(self._file.read(), _HASH)
-
-
-def _select_partition(hashes: Hashes, partition: int, count: int) -> NDArray[np.intp]:
-    """Return the indexes of the hashes in `partition`, ordered by their values."""
-    indexes = np.concatenate(
-        [
-            start + np.flatnonzero(hashes[start : start + ROWS_PER_PASS] % count == partition)
-            for start in range(0, len(hashes) + 1, ROWS_PER_PASS)
-        ]
-    )
-    return indexes[np.argsort(hashes[indexes])]
+def _iterate_partitions(hashes: Hashes, count: int) -> Iterator[tuple[Hashes, NDArray[np.intp]]]:
+    """Yield the sorted hashes, and their indexes, in each of `count` equal ranges of values."""
+    limits, runs = np.array([(i << 64) // count for i in range(count)], np.uint64), []
+    with contextlib.closing(SpooledArray(_ENTRY)) as spool:
+        for start in range(0, len(hashes) + 1, ROWS_PER_PARTITION):
+            values = np.asarray(hashes[start : start + ROWS_PER_PARTITION], np.uint64)
+            order, run = np.argsort(values), np.empty(len(values), _ENTRY)
+            run["hash"], run["index"] = values[order], start + order
+            spool.add_bytes(run.tobytes())
+            runs.append(start + np.append(np.searchsorted(run["hash"], limits), len(run)))
+        entries = spool.get_array()
+    for starts, ends in itertools.pairwise(np.transpose(runs)):
+        part = np.concatenate([entries[a:b] for a, b in zip(starts, ends, strict=True)])
+        order = np.argsort(part["hash"])
+        yield part["hash"][order], part["index"][order]
 
 
-def _find_surplus(own: Hashes, other: Hashes) -> RowMask:
+def _find_surplus(own: Hashes, other: Hashes) -> NDArray[np.bool_]:
     """Both are sorted. Of a value's occurrences in `own`, select those that `other` lacks."""
     occurrences = np.arange(len(own)) - np.searchsorted(own, own)
     return occurrences >= np.searchsorted(other, own, "right") - np.searchsorted(other, own)
@@ -86,31 +109,25 @@ def _find_surplus(own: Hashes, other: Hashes) -> RowMask:
 
 def find_unmatched_rows(first: Hashes, second: Hashes) -> tuple[RowMask, RowMask]:
     """Return the rows of each table that the other lacks. Equal rows count separately."""
-    first_mask, second_mask = np.zeros(len(first), bool), np.zeros(len(second), bool)
-    count = 1 + max(len(first), len(second)) // ROWS_PER_PASS
-    for partition in range(count):
-        first_indexes = _select_partition(first, partition, count)
-        second_indexes = _select_partition(second, partition, count)
-        first_sorted = first[first_indexes].astype(np.uint64)
-        second_sorted = second[second_indexes].astype(np.uint64)
-        first_mask[first_indexes] = _find_surplus(first_sorted, second_sorted)
-        second_mask[second_indexes] = _find_surplus(second_sorted, first_sorted)
-    return first_mask, second_mask
+    masks = [np.zeros((len(hashes) + 7) // 8, np.uint8) for hashes in (first, second)]
+    count = 1 + max(len(first), len(second)) // ROWS_PER_PARTITION
+    for parts in zip(*(_iterate_partitions(h, count) for h in (first, second)), strict=True):
+        for mask, (own, indexes), (other, _) in zip(masks, parts, parts[::-1], strict=True):
+            selected = indexes[_find_surplus(own, other)]
+            np.bitwise_or.at(mask, selected >> 3, (128 >> (selected & 7)).astype(np.uint8))
+    return masks[0], masks[1]
+
+
+def count_rows(mask: RowMask) -> int:
+    return int(np.bitwise_count(mask).sum())
 
 
 def encode_mask(mask: RowMask) -> str:
-    return base64.b64encode(zlib.compress(np.packbits(mask).tobytes(), 1)).decode()
+    return base64.b64encode(zlib.compress(mask.data, 1)).decode()
 
 
-def decode_mask(text: str, row_count: int) -> RowMask:
-    bits = np.frombuffer(zlib.decompress(base64.b64decode(text)), np.uint8)
-    return np.unpackbits(bits, count=row_count).view(bool)
-
-
-def _format_positions(data: bytes, mask: RowMask) -> Iterator[list[bytes]]:
-    positions = np.frombuffer(data, _POSITION)[: len(mask)][mask]
-    for start in range(0, len(positions), POSITION_BATCH_SIZE):
-        yield [b"(%d,%d)" % item for item in positions[start:][:POSITION_BATCH_SIZE].tolist()]
+def decode_mask(text: str) -> RowMask:
+    return np.frombuffer(zlib.decompress(base64.b64decode(text)), np.uint8)
 
 
 async def locate_rows(
@@ -120,9 +137,11 @@ async def locate_rows(
 
     `read_positions` returns the result of `build_position_scan` for some pages.
     """
+    index = 0  # of the first row of `pages`
     for pages in _divide_pages(page_count if mask.any() else 0):
-        data = await read_positions(pages)
-        row_count = len(data) // _POSITION.itemsize
-        for positions in _format_positions(data, mask[:row_count]):
-            yield positions
-        mask = mask[row_count:]
+        positions = np.frombuffer(await read_positions(pages), _POSITION)
+        end = index + len(positions)
+        bits = np.unpackbits(mask[index // 8 : (end + 7) // 8])[index % 8 :][: len(positions)]
+        positions, index = positions[np.flatnonzero(bits)], end
+        for start in range(0, len(positions), POSITION_BATCH_SIZE):
+            yield [b"(%d,%d)" % item for item in positions[start:][:POSITION_BATCH_SIZE].tolist()]
