@@ -73,6 +73,8 @@
 - [Upgrades that succeed and then break the application](upgrade-incompatibilities.md)
 - [Verifying indexes on functions](index-verification.md)
 - [The speed of the PostgreSQL row copy](postgres-copy-speed.md)
+- [Continuing a PostgreSQL copy](postgres-resumable-copies.md)
+- [Catching up with a heavy writer](postgres-catch-up.md)
 - [The speed of a PostgreSQL drain](postgres-drain-speed.md)
 - [The write pause and the CPU time of a PostgreSQL move](postgres-move-cost.md)
 - [PostgreSQL moves and the other tenants](postgres-interference.md)

@@ -39,3 +39,28 @@ prepared import while its source hands off.
 
 An interrupted round may have stored rows without the entries of their expression indexes, so those indexes are rebuilt. So
 are the indexes whose functions are not provably pure, after any resumption: the source may have changed a table that they read.
+
+## Who hashes
+
+The first version hashed each row in the agents, as the first copy does. A drain of six staged tenants of 600 tables and 107,000
+rows, with 1.4% of the rows of the 12 largest tables changed, gave these CPU seconds for each cutover. They are from one run each on
+a busy machine, with statement logging, from version 15 to 18.
+
+| Version | Source's agent | Source's PostgreSQL | Target's agent | Target's PostgreSQL |
+|---|---|---|---|---|
+| Agents hash each row; five rounds; all statistics again | 0.66 | 2.35 | 0.51 | 1.22 |
+| Servers hash, in batches; three rounds; only changed statistics | 0.41 | 2.03 | 0.26 | 1.17 |
+
+The agents had spent 37% and 55% of their time on the rows, and an agent has one thread for all of its server's moves. The
+servers pay about 0.25 s more for it, partly because a table that differs is scanned twice. The statistics saved 0.39 s on the source,
+and the rounds 0.12 s. Most of the rest is the analysis of the schema and of the upgrade.
+
+The hash is `hash_record_extended` of `record_send`, so it covers the binary form of each value. Hashing the record itself would use
+each type's equality, under which `1.0` and `1.00` or `0` and `-0` are the same.
+
+**Not built: skipping the tables whose row versions are unchanged since staging.** It would save about 0.2 s on each server. But
+the copy of such a table would rest on `ctid` and `xmin` for hours, on a target that ran without `fsync`, and would need an
+identifier for the source's history that also detects a crash. The comparison is the one check that depends on none of that.
+
+**Statistics** use such a shortcut, because a miss costs only a plan. The checkpoint has a transaction ID, and a catch-up sends
+the tables that were analyzed since.
