@@ -53,5 +53,7 @@ Idle sessions are found by comparing each backend's count of batches between sca
 
 ## Wrong guesses
 
+- A gateway that no running gateway listed first counted as removed. But the others do not list a new one until they restart, so a new gateway that was then
+  partitioned would have lost its reserve and still used it. A removal now needs a gateway whose list once had the address.
 - The first test used `max_connections = 40`, and hung. The agents and their monitors need more than the remaining quarter, so the server refused the last backends.
   The budget is a limit, not a reservation: a gateway still has to queue when the server reports too many connections.

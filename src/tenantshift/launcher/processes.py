@@ -30,16 +30,19 @@ KILL_TIMEOUT_SECONDS = 60
 _NAME_FLAG = "--name="
 
 
-def find_processes(state: StateDirectory) -> dict[str, psutil.Process]:
+def find_processes(
+    state: StateDirectory, includes_replaced: bool = False
+) -> dict[str, psutil.Process]:
     """Return the cluster's running processes by name.
 
     A process is recognized by its flags, not by a stored PID: somebody else may have restarted
     it, and a PID can be reused. Of two with one name, the newer only waits for the other's lock.
-    A gateway that has been replaced is omitted.
+    A gateway that has been replaced, and only keeps its clients, needs `includes_replaced`.
     """
     processes: dict[str, psutil.Process] = {}
     for name, process in _list_named_processes(state):
-        if not (name.startswith(ProcessRole.GATEWAY) and is_replaced(state, name, process)):
+        is_gateway = name.startswith(ProcessRole.GATEWAY)
+        if includes_replaced or not (is_gateway and is_replaced(state, name, process)):
             processes.setdefault(name, process)
     return processes
 

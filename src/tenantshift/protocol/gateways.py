@@ -56,6 +56,14 @@ class AnnounceGateway(Request[bool], frozen=True):
     peers: tuple[GatewayAddress, ...] | None  # all gateways of the region, the sender included
     first_seen_times: tuple[float, ...] = ()
     """With `peers`: the wall time at which the sender first had each of them in its list."""
+    former_peers: tuple[str, ...] = ()
+    """With `peers`: the SQL addresses that the sender's list once had, and no longer has."""
+
+
+class IsGatewayRemoved(Request[bool], frozen=True):
+    """Whether `gateway` has left the fleet file. A new one is unknown to others at first."""
+
+    gateway: GatewayAddress
 
 
 class ListGateways(Request[list[GatewayAddress]], frozen=True):

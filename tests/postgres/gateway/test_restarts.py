@@ -7,19 +7,22 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from tenantshift.launcher.processes import find_processes, is_process_running
+from tenantshift.launcher.processes import find_processes, is_process_running, stop_processes
 from tenantshift.launcher.state import StateDirectory
 from tenantshift.verification.cluster import write_fleet_file
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import (
     COPY_IDENTITY,
+    MAJOR_VERSION,
     connect_to_server,
     connect_to_tenant,
+    connect_to_url,
     create_postgres_cluster,
     fetch_value,
     get_password,
 )
 from tests.postgres.support.gateways import GATEWAY, read_gateway_metric
+from tests.support.hosts import build_host, build_server, open_host_fleet
 
 SLEEP_QUERY = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
 
@@ -107,6 +110,18 @@ def test_replaced_process_ends_its_clients_after_the_drain_timeout(cluster):
         client.execute("SELECT")
 
 
+def test_down_stops_a_replaced_process_whose_successor_has_died(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    former, client = find_current_process(cluster), connect_to_tenant(cluster, tenant)
+    cluster.run_json("restart", "gateway")
+    stop_processes([find_current_process(cluster)])
+    assert fetch_value(client, "SELECT 1") == 1
+    cluster.run_json("down", "gateway")
+    assert not is_process_running(former)
+    client.close()
+    cluster.start()
+
+
 def test_added_gateways_change_no_url(cluster):
     def list_urls():
         return {name: view["connection_url"] for name, view in cluster.get_tenants().items()}
@@ -117,3 +132,25 @@ def test_added_gateways_change_no_url(cluster):
     assert list_urls() == expected
     cluster.run_json("restart", "gateway", "orchestrator")
     assert list_urls() == expected
+
+
+def test_gateway_on_its_own_host_keeps_a_tls_client_through_a_restart(create_cluster):
+    hosts = [
+        build_host("a", catalog=True, orchestrator_count=1, gateway_count=0),
+        build_host("g", gateway_count=1),
+    ]
+    server = build_server("db", "a", driver="postgres", postgres_version=MAJOR_VERSION)
+    with open_host_fleet(create_cluster) as fleet:
+        fleet.write_fleet_file(hosts=hosts, servers=[server])
+        fleet.start_hosts("ag")
+        url = fleet.run_json("a", "tenant", "create", "acme")["connection_url"]
+        assert hosts[1]["address"] in url
+        password = fleet.read_json_file("a", "cluster.json")["postgres_password"]
+        options = {"password": password, "sslmode": "require", "channel_binding": "require"}
+        with connect_to_url(url, **options) as client, ThreadPoolExecutor() as executor:
+            statement = executor.submit(client.execute, "SELECT pg_sleep(600)")
+            fleet.run_json("g", "restart")
+            psycopg.connect(url, **options).close()
+            client.cancel_safe()
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                statement.result(timeout=60)

@@ -54,3 +54,13 @@ async def test_added_gateway_is_only_in_the_urls_of_later_tenants():
 def test_tenant_id_has_its_creation_time():
     assert parse_id_time(generate_id("creation", 1_800_000_000.25, Random(0))) == 1_800_000_000.25
     assert parse_id_time("") == 0
+
+
+async def test_gateway_counts_as_removed_only_if_another_has_dropped_it():
+    registry = gateway_registry.GatewayRegistry()
+    registry.add_announcement(AnnounceGateway(RUNNING, [], b"1", (RUNNING,)))
+    assert not registry.is_removed(LOST)
+    registry.add_announcement(AnnounceGateway(RUNNING, [], b"2", (RUNNING,), (0,), (LOST.sql,)))
+    assert registry.is_removed(LOST)
+    registry.add_announcement(AnnounceGateway(LOST, [], b"3", (RUNNING, LOST)))
+    assert not registry.is_removed(LOST)

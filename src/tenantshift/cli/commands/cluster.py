@@ -218,7 +218,8 @@ def stop_fleet(session: CommandSession, selection: ProcessesArgument = None) -> 
         names = _select_processes(session, [name for name in selection if name not in running])
         names += [name for name in selection if name in running]
         session.state.mark_stopped(names)
-        running = find_processes(session.state)  # `supervise` may have restarted one meanwhile.
+        # `supervise` may have restarted one meanwhile.
+        running = find_processes(session.state, includes_replaced=True)
         running = {name: running[name] for name in names if name in running}
     else:
         for supervisor in find_outdated_supervisors(session.state):
@@ -226,7 +227,7 @@ def stop_fleet(session: CommandSession, selection: ProcessesArgument = None) -> 
                 supervisor.suspend()  # It would restart the processes. `up` replaces it.
         with contextlib.suppress(TenantshiftError, OSError):  # `down` works without cluster.json.
             session.state.mark_stopped(_select_processes(session, None))
-        running = find_processes(session.state)
+        running = find_processes(session.state, includes_replaced=True)
     stop_named_processes(session.state, running)
     session.print_result(
         {"stopped": sorted(running)},

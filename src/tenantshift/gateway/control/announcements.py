@@ -1,7 +1,7 @@
 """Reports the gateway and its problems to one orchestrator."""
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import msgspec
 import xxhash
@@ -22,20 +22,21 @@ class Announcer:
         network: Network,
         gateway: GatewayAddress,
         peers: tuple[GatewayAddress, ...],
-        first_seen_times: tuple[float, ...],
+        first_seen_times: Mapping[str, float],
         list_problems: Callable[[], list[Problem]],
     ) -> None:
         self._network = network
         self._gateway = gateway
-        self._peers = peers
-        self._first_seen_times = first_seen_times
-        self._digest = xxhash.xxh3_128_digest(msgspec.msgpack.encode((peers, first_seen_times)))
+        addresses = [peer.sql for peer in peers]
+        former_peers = tuple(sorted(first_seen_times.keys() - addresses))
+        self._details = peers, tuple(map(first_seen_times.__getitem__, addresses)), former_peers
+        self._digest = xxhash.xxh3_128_digest(msgspec.msgpack.encode(self._details))
         self._list_problems = list_problems
 
     async def announce_gateway(self, address: str) -> None:
         with contextlib.suppress(TenantshiftError):
-            for peers, times in ((None, ()), (self._peers, self._first_seen_times)):
+            for details in ((None, (), ()), self._details):
                 problems = self._list_problems()
-                request = AnnounceGateway(self._gateway, problems, self._digest, peers, times)
+                request = AnnounceGateway(self._gateway, problems, self._digest, *details)
                 if await self._network.call(address, request, ANNOUNCEMENT_INTERVAL_SECONDS):
                     return

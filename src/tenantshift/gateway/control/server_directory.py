@@ -65,11 +65,12 @@ class ServerDirectory:
         self._servers.primary_orders[endpoint.name] = endpoint.incarnation, *order
         self._change_count += 1
 
-    def record_gateways(self, addresses: list[str]) -> tuple[float, ...]:
-        """Return the wall time at which each of `addresses` was first recorded."""
-        now, times = time.time(), self._servers.gateway_times
+    def record_gateways(self, addresses: list[str]) -> dict[str, float]:
+        """Return the wall time at which each of `addresses`, and each earlier one, was recorded."""
+        servers = self._servers
+        servers.gateway_times = dict.fromkeys(addresses, time.time()) | servers.gateway_times
         self._change_count += 1
-        return tuple(times.setdefault(address, now) for address in addresses)
+        return servers.gateway_times
 
     async def refresh_servers(self) -> None:
         with contextlib.suppress(TenantshiftError):

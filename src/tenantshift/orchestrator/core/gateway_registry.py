@@ -37,6 +37,7 @@ class _Announcement(NamedTuple):
 
 class _PeerList(NamedTuple):
     gateways: tuple[GatewayAddress, ...]
+    former_addresses: tuple[str, ...]
     expires_at: float
 
 
@@ -61,7 +62,8 @@ class GatewayRegistry:
         self._peer_lists = {
             d: item for d, item in self._peer_lists.items() if item.expires_at > now
         }
-        self._peer_lists[request.peers_digest] = _PeerList(peers, expires_at)
+        former_addresses = known.former_addresses if known else request.former_peers
+        self._peer_lists[request.peers_digest] = _PeerList(peers, former_addresses, expires_at)
         return True
 
     def is_starting(self) -> bool:
@@ -88,6 +90,10 @@ class GatewayRegistry:
             start_time = time + JOIN_DELAY_SECONDS if index else -math.inf
             candidates[start_time] = [gateway for gateway in times if times[gateway] <= time]
         return candidates
+
+    def is_removed(self, gateway: GatewayAddress) -> bool:
+        is_former = any(gateway.sql in item.former_addresses for item in self._peer_lists.values())
+        return is_former and gateway not in self.list_gateways()
 
     def is_running(self, gateway: GatewayAddress) -> bool:
         announcement = self._announcements.get(gateway)

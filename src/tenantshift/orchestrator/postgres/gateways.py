@@ -25,6 +25,7 @@ from tenantshift.protocol.gateways import (
     AnnounceGateway,
     GatewayAddress,
     GetLeaseDatabase,
+    IsGatewayRemoved,
     ListGateways,
     ListPostgresServers,
     LoginMethod,
@@ -53,6 +54,7 @@ class GatewayMonitor:
     def register_handlers(self, dispatcher: Dispatcher) -> None:
         dispatcher.register(AnnounceGateway, self._store_announcement)
         dispatcher.register(ListGateways, self._list_gateways)
+        dispatcher.register(IsGatewayRemoved, self._check_removal)
         dispatcher.register(ListPostgresServers, self._list_servers)
 
     async def _store_announcement(self, request: AnnounceGateway) -> bool:
@@ -65,6 +67,9 @@ class GatewayMonitor:
         candidates = registry.list_url_candidates().values()
         chosen = (item for group in candidates for item in choose_url_gateways(group, tenant))
         return list(filter(registry.is_running, dict.fromkeys(chosen)))
+
+    async def _check_removal(self, request: IsGatewayRemoved) -> bool:
+        return self._registry.is_removed(request.gateway)
 
     async def _list_servers(self, request: ListPostgresServers) -> ServerList | None:
         """An empty list is not sent, so a lost catalog does not erase the gateways' copies."""

@@ -20,6 +20,7 @@ GATEWAY_CONNECTION_FRACTION = 0.75
 """The gateways' part of `max_connections`. The rest is for moves, app servers and operators."""
 SILENCE_SECONDS = 1.5
 """A gateway without a renewal for this long is asked whether it still holds its quota."""
+CHECK_INTERVAL_SECONDS = 5.0
 MAX_UNREPORTED_WAIT_SECONDS = 5.0
 
 # The quotas end with the primary's run, so they need no WAL, and no wait for a standby.
@@ -46,6 +47,7 @@ class ConnectionBudget:
         self._problems = problems
         self._get_time = asyncio.get_running_loop().time
         self._table: QuotaTable | None = None
+        self._checked_at = 0.0
         self._storage_lock = asyncio.Lock()
         self._reported_pids: dict[int, list[int]] = {}  # by process ID
         self._possible_pids: dict[int, set[int]] = {}
@@ -89,12 +91,19 @@ class ConnectionBudget:
 
     async def reclaim_quotas(self) -> None:
         if table := self._table:
-            oldest_time = self._get_time() - SILENCE_SECONDS
-            records = table.records.values()
-            silent = [r for r in records if r.renewed_at < oldest_time and not r.has_ended]
+            silent = self._list_due_checks(table)
             await gather_all(self._check_holder(table, record) for record in silent)
             await self._count_remaining_backends(table)
             self._problems.set_problems("connection budget", self._list_problems(table))
+
+    def _list_due_checks(self, table: QuotaTable) -> list[QuotaRecord]:
+        """Return the silent processes. Only those whose address answers are checked every time."""
+        now, records = self._get_time(), table.records.values()
+        silent = [record for record in records if now - record.renewed_at > SILENCE_SECONDS]
+        answering = {record.gateway for record in records if record not in silent}
+        if is_due := now - self._checked_at > CHECK_INTERVAL_SECONDS:
+            self._checked_at = now
+        return [r for r in silent if not r.has_ended and (is_due or r.gateway in answering)]
 
     async def _check_holder(self, table: QuotaTable, record: QuotaRecord) -> None:
         sequence, request = record.sequence, ListQuotaHolders(self._name)
@@ -106,7 +115,12 @@ class ConnectionBudget:
     async def _count_remaining_backends(self, table: QuotaTable) -> None:
         """A backend may be an expired process's if it existed then, and no other has claimed it."""
         now = self._get_time()
-        if not (expired := [(r, r.sequence) for r in table.records.values() if r.is_expired(now)]):
+        expired = [
+            (record, record.sequence)
+            for record in table.records.values()
+            if record.is_expired(now) and not 0 < record.charge == record.reserved_count
+        ]
+        if not expired:
             return
         pids = set(await self._server.fetch_column(_CLIENT_PIDS_QUERY))
         for record, sequence in expired:

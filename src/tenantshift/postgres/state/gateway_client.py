@@ -20,6 +20,7 @@ from tenantshift.protocol.gateways import (
     WATCH_INTERVAL_SECONDS,
     CloseCopy,
     GatewayAddress,
+    IsGatewayRemoved,
     ListGateways,
     ListQuotaHolders,
     LoginMethod,
@@ -189,8 +190,7 @@ class GatewayClient:
         with contextlib.suppress(TenantshiftError):
             return await self._network.call(gateway.rpc, request, REQUEST_TIMEOUT_SECONDS)
         with contextlib.suppress(TenantshiftError):
-            gateways = await self._orchestrators.call(ListGateways(None), REQUEST_TIMEOUT_SECONDS)
-            if gateways and gateway not in gateways:
+            if await self._orchestrators.call(IsGatewayRemoved(gateway), REQUEST_TIMEOUT_SECONDS):
                 return []
         return None
 
