@@ -67,7 +67,9 @@ after step 5), only the clone keeps its data. Its promotion waits for an operato
 `test_unsynced_state.py` gives each instance ext4 on a loop device, and shuts that file system down without flushing its journal, which discards all unsynced writes.
 It does so for the whole site at ten points of the steps above. With the call of `syncfs` removed, the test of a power loss after step 8 fails, because PostgreSQL no longer starts.
 
-The fault harness has the same disks (`--fault power_loss`), and aims faults at five steps of a real campaign (`--staging-step`).
+The fault harness has the same disks (`--fault power_loss`), and aims faults at five steps of a real campaign (`--staging-step`). With 12 tenants on four servers of three instances,
+a power loss of the whole target in each step lost none of 76,188 writes, and neither did a kill of its leading agent or of a standby in each step, with 77,977.
+Its first run found that no tenant could leave a rebuilt server, because a position overflowed 64 bits.
 
 ## Measurements
 
@@ -81,6 +83,9 @@ Two servers of 48 tenants with a spare, from version 15 to 18, each instance on 
 
 With `fsync` on, the first version waited for the primary's checkpoint of 240,000 files, and then for the standby's. That wait protects nothing, because the WAL is durable.
 Now each instance writes its files back with one `sync -f`, and the checkpoint runs beside the cutovers.
+
+For one server of 48 tenants, that step then took 6 s, and the rebuild 209 s, against 122 to 143 s with `fsync` off. The target's p99 ratio was 2.19, which misses the guard,
+but its VM lost 25% of its CPU time in that one run. With `fsync` off, the ratio was 1.3 to 1.6.
 
 ## What else an empty target could skip
 
