@@ -10,7 +10,9 @@ import os
 import signal
 import subprocess
 import tempfile
+import threading
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -40,6 +42,14 @@ SELECT name FROM table_0 WHERE id = :id
 UPDATE table_0 SET revision = revision + 1 WHERE id = :id
 \\endif
 """
+TRACE_SAMPLE_COUNT = 40
+TRACE_INTERVAL_SECONDS = 0.1
+ACTIVITY_QUERY = r"""
+SELECT concat(coalesce(substring(query FROM 'REINDEX|CREATE.*INDEX|VACUUM|STDIN|DELETE'),
+    substring(query FROM 'hash_record|record_send|STDOUT'), left(query, 12)), '/', wait_event)
+FROM pg_stat_activity WHERE state = 'active' AND starts_with(datname, 'large')
+    AND backend_type <> 'walsender'
+"""
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -49,6 +59,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--largest-share", type=float, default=0.5, help="of the rows")
     parser.add_argument("--write-rate", type=int, default=1000)
     parser.add_argument("--stationary-rate", type=int, default=0, help="transactions per second")
+    parser.add_argument("--trace", action="store_true", help="print what the backends do")
     parser.add_argument("--job-count", type=int, default=8, help="of a peer")
     return parser.parse_args()
 
@@ -112,6 +123,33 @@ def run_pgbench(conninfo: str, script: str, rate: int) -> Iterator[list[tuple[fl
             results.append((seconds + microseconds / 1e6, latency_us / 1000))
 
 
+@contextlib.contextmanager
+def trace_backends(servers: PostgresServers) -> Iterator[None]:
+    """Prints the mean number of active backends, by statement and wait event."""
+    stopping, started_at = threading.Event(), time.time()
+
+    def print_samples(server: str) -> None:
+        with psycopg.connect(servers.get_conninfo(server), autocommit=True) as connection:
+            while not stopping.is_set():
+                counts = Counter[str]()
+                for _ in range(TRACE_SAMPLE_COUNT):
+                    counts.update(name for (name,) in connection.execute(ACTIVITY_QUERY))
+                    stopping.wait(TRACE_INTERVAL_SECONDS)
+                means = (
+                    f"{n / TRACE_SAMPLE_COUNT:.1f} {name}" for name, n in counts.most_common(4)
+                )
+                print(f"{time.time() - started_at:.0f} s {server}: {', '.join(means)}", flush=True)
+
+    with ThreadPoolExecutor() as executor:
+        samplers = [executor.submit(print_samples, server) for server in ("source", "target")]
+        try:
+            yield
+        finally:
+            stopping.set()
+    for sampler in samplers:
+        sampler.result()
+
+
 def copy_with_peer(servers: PostgresServers, peer: str, job_count: int) -> None:
     execute_statements(servers.get_conninfo("target"), "CREATE DATABASE large OWNER tenant_owner")
     urls = [find_database(servers, server, "large") for server in ("source", "target")]
@@ -157,11 +195,12 @@ def measure_move(servers: PostgresServers, method: str, arguments: argparse.Name
     ):
         time.sleep(IDLE_SECONDS)
         initial_cpu_seconds, started_at = measure_cpu_seconds(servers), time.time()
-        if method in PEER_SCRIPTS:
-            copy_with_peer(servers, method, arguments.job_count)
-        else:
-            move_tenant(servers, method)
-        finished_at = time.time()
+        with trace_backends(servers) if arguments.trace else contextlib.nullcontext():
+            if method in PEER_SCRIPTS:
+                copy_with_peer(servers, method, arguments.job_count)
+            else:
+                move_tenant(servers, method)
+            finished_at = time.time()
         cpu_seconds = measure_cpu_seconds(servers) - initial_cpu_seconds
 
     checksums, update_count = read_contents(find_database(servers, "target", "large"))

@@ -238,7 +238,8 @@ class ImportDatabase:
             verifier = self._context.templates.verifier
             checks.append(verifier.verify_schema(self.sessions[0], self._schema, self._roles))
         self.close_sessions(kept_count=2)
-        async with self._context.pacer.admit_statement():
+        pacer = self._context.pacer  # Its gate waits for cutovers, which a mere count need not do.
+        async with contextlib.nullcontext() if is_verified else pacer.admit_statement():
             await gather_all(checks)
         if checkpoint.is_unverified:
             self._checkpoint = replace(checkpoint, is_unverified=False)
