@@ -115,8 +115,9 @@ class _MachineSampler:
         self._cores, self._roots, self._accounting = cores, roots, ProcessAccounting()
         members = [root for root in roots if _classify_root(root) == "supervisor"]
         servers = sorted({root.server for root in members})
+        instances = [root for root in members if "-postgres-" in root.name]
         self.machine = Machine(name or "+".join(servers) or "control", servers, len(cores))
-        device = os.stat(members[0].data_directory if members else "/").st_dev
+        device = os.stat(instances[0].data_directory if instances else "/").st_dev
         self._disk_statistics = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
 
     def _read_counters(self) -> dict[str, float]:

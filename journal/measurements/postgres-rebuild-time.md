@@ -8,6 +8,8 @@ On one machine all servers share a disk, and a standby shares its primary's core
    is the rebuild from the hardware's limit, and from the script's time on such machines?
 2. With staging: which step is the bottleneck when each instance has its own cores and disk, and a round trip takes 2 ms?
    What does `fsync = off` gain there?
+3. Does the rate grow linearly with the servers that convert at once, and stay constant with 1,000 tenants on a server?
+4. Does the latency guard hold on separate disks, and how does the rebuild compare with the script on the same machines?
 
 ## Before staging
 
