@@ -58,6 +58,17 @@ Ending the run instead would have reused the run numbers, but a cutover would th
 The revocation used to look like the target's fault: the orchestrator's next `StartImport` failed with "not above epoch_floor", and the planner
 avoided that target. That refusal now has no cause.
 
+## The checks before a freeze
+
+Cutovers of one server run one at a time, from the last rounds to the handoff. The checks of standbys, gateways and roles ran inside that section. In a rebuild of
+8 tenants on three saturated cores they took a median of 120 ms, of which 113 ms were the first analysis of the tenant's access. That analysis now precedes the section,
+and the checks inside it only look for changes. In a run at a higher load, 368 ms ran before the section and 55 ms inside it. The effect on a rebuild's time was not measured.
+
+## Two mistakes that only whole campaigns found
+
+- A prepare's position was the generation shifted by 32 bits. A rebuilt server's generations start at 10^10, so the position overflowed, and no tenant could leave such a server.
+- The target compared all its reservations with its free disk space. Staged copies are on the disk already, so staging stopped at 44% of the disk.
+
 ## Checks
 
 - `tests/model/staging.py` searches all interleavings of two runs, up to 32,841 states for a schedule, and catches each of 11 mutations.

@@ -20,6 +20,9 @@ class CopySource(Protocol):
     async def stage(self, report_progress: ProgressCallback) -> None:
         """Return once the target has a complete and verified copy, and all that resumes it."""
 
+    async def wait_for_copy(self, report_progress: ProgressCallback, may_cut_over: bool) -> None:
+        """Return once the target has the database. This is the first part of `catch_up`."""
+
     async def catch_up(self, report_progress: ProgressCallback, suspends_work: bool) -> None:
         """Return once the remaining changes fit into a write pause.
 

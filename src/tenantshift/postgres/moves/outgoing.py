@@ -22,7 +22,12 @@ from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.postgres.state.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.export import ExportContext
 from tenantshift.protocol.commands import FreezePoint
-from tenantshift.protocol.errors import RefusedError, TransferInterruptedError, UnavailableError
+from tenantshift.protocol.errors import (
+    TRANSIENT_ERRORS,
+    RefusedError,
+    TransferInterruptedError,
+    UnavailableError,
+)
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import MoveParameters
 
@@ -117,15 +122,26 @@ class OutgoingMove:
         is_paused, had_failed_check = context.is_paused(move), self._has_failed_check
         self._has_failed_check = True
         await self._feeds.check_subscribers()
-        await source.catch_up(report_progress, not (is_paused or had_failed_check))
+        may_cut_over = not (is_paused or had_failed_check)
+        if may_cut_over:
+            # Cutovers run one at a time from `catch_up` on, so the first analysis precedes it.
+            await source.wait_for_copy(report_progress, may_cut_over)
+            with contextlib.suppress(*TRANSIENT_ERRORS):  # The second call reports them.
+                await self._prepare_access(source)
+        await source.catch_up(report_progress, may_cut_over)
         await self._feeds.prepare_cutover()
-        await context.standbys.confirm_cutover(ServerClient(context.exports.network), move.target)
-        gateways = await context.exports.gateways.prepare_cutover(move)
-        await self.access.prepare_cutover(gateways, source.schema_version)
+        client = ServerClient(context.exports.network)
+        await gather_pair(
+            context.standbys.confirm_cutover(client, move.target), self._prepare_access(source)
+        )
         self.property_digest = await read_property_digest(self._server, database)
         self._has_failed_check = False
         if had_failed_check and not is_paused:
             await self._catch_up(source, report_progress)
+
+    async def _prepare_access(self, source: CopySource) -> None:
+        gateways = await self._context.exports.gateways.prepare_cutover(self._move)
+        await self.access.prepare_cutover(gateways, source.schema_version)
 
     async def freeze(self) -> FreezePoint:
         """The result contains the transfer's own point, whose `lsn` restarts in each transfer."""

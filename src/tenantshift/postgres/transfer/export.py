@@ -139,9 +139,12 @@ class Export:
         self._copying = self._start_task(self._close_import())
         await self._wait_for_task(self._copying)
 
-    async def catch_up(self, report_progress: ProgressCallback, suspends_work: bool = True) -> None:
-        self._report_progress, self._may_cut_over = report_progress, suspends_work
+    async def wait_for_copy(self, report_progress: ProgressCallback, may_cut_over: bool) -> None:
+        self._report_progress, self._may_cut_over = report_progress, may_cut_over
         await self._wait_for_copy()
+
+    async def catch_up(self, report_progress: ProgressCallback, suspends_work: bool = True) -> None:
+        await self.wait_for_copy(report_progress, suspends_work)
         await self._clients.wait_for_clients(self._list_own_pids())
         self._copying = self._start_task(self._prepare_cutover(suspends_work))
         await self._wait_for_task(self._copying)
