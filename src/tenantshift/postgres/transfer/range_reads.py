@@ -6,6 +6,7 @@ per row. See journal/design/postgres-copy-speed.md.
 
 import asyncio
 from collections.abc import AsyncIterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,7 +15,11 @@ from tenantshift.postgres.schema.tables import ALL_ROWS, SqlTable
 from tenantshift.postgres.sql.binary_copy import RowChunk, RowDigest
 from tenantshift.postgres.transfer import row_queries
 from tenantshift.postgres.transfer.reader import SourceReader
-from tenantshift.postgres.transfer.server_hashes import PARALLEL_SCAN_SETTINGS, is_large_table
+from tenantshift.postgres.transfer.server_hashes import (
+    PARALLEL_SCAN_SETTINGS,
+    RANGE_SETTINGS,
+    is_large_table,
+)
 
 PAGES_PER_RANGE = 64
 RANGES_PER_QUERY = 64
@@ -23,12 +28,20 @@ MAX_ROW_BYTES = 8192
 MAX_BYTES_PER_PAGE = 10_000
 """With TOAST. A table with more has wide rows, and its COPY is not limited by their number."""
 
-_SETTINGS = PARALLEL_SCAN_SETTINGS | {
-    "enable_seqscan": "off",
-    "parallel_leader_participation": "off",  # The workers would wait while it reads a range.
-    "work_mem": "64MB",  # The function that confines a query keeps its result there.
-}
+_SETTINGS = (
+    RANGE_SETTINGS
+    | PARALLEL_SCAN_SETTINGS
+    | {
+        "parallel_leader_participation": "off",  # The workers would wait while it reads a range.
+        "work_mem": "64MB",  # The function that confines a query keeps its result there.
+    }
+)
 _COLUMN_TYPES = ("bytea", "bytea", "text")
+
+
+class _Records(NamedTuple):
+    data: bytes
+    lengths: bytes
 
 
 def is_read_in_ranges(table: SqlTable) -> bool:
@@ -70,34 +83,41 @@ def _build_range_query(table: SqlTable, source: str, first_page: int) -> str:
           OFFSET '0'::int8) r(data, id)"""
 
 
-async def _read_ranges(reader: SourceReader, table: SqlTable, pages: range) -> list[RowChunk]:
-    source, chunks = reader.get_source(table.name), list[RowChunk]()
+async def _read_ranges(
+    reader: SourceReader, table: SqlTable, pages: range
+) -> tuple[list[_Records], list[RowChunk]]:
+    """Return the short rows, and the long ones."""
+    source, ranges, long_rows = reader.get_source(table.name), [], []
     query = " UNION ALL ".join(_build_range_query(table, source, page) for page in pages)
-    long_rows = []
     async for result in reader.read_query(table.name, query, _COLUMN_TYPES, _SETTINGS, True):
         for records, lengths, positions in result.parse_rows():
             long_rows += positions.split()
             if records:
-                chunks.append(convert_records(records, lengths, len(table.columns)))
-    if long_rows:
-        condition = row_queries.build_position_condition(long_rows)
-        condition += f" AND {row_queries.build_file_condition(table)}"
-        chunks += [chunk async for chunk in reader.read_rows(table, condition)]
-    return chunks
+                ranges.append(_Records(records, lengths))
+    if not long_rows:
+        return ranges, []
+    condition = row_queries.build_position_condition(long_rows)
+    condition += f" AND {row_queries.build_file_condition(table)}"
+    return ranges, [chunk async for chunk in reader.read_rows(table, condition)]
 
 
 async def read_in_ranges(reader: SourceReader, table: SqlTable) -> AsyncIterator[RowChunk]:
-    """Yield all rows. The server reads the next ranges while the caller sends the last ones."""
+    """Yield all rows. The server reads the next ranges while the last ones are converted."""
     first_pages = range(0, table.size.page_count, PAGES_PER_RANGE)
-    chunks = list[RowChunk]()
-    for start in range(0, len(first_pages), RANGES_PER_QUERY):
+
+    def start_reading(start: int) -> asyncio.Task[tuple[list[_Records], list[RowChunk]]]:
         pages = first_pages[start : start + RANGES_PER_QUERY]
-        reading = asyncio.create_task(_read_ranges(reader, table, pages))
-        try:
+        return asyncio.create_task(_read_ranges(reader, table, pages))
+
+    reading = start_reading(0)
+    try:
+        for end in range(RANGES_PER_QUERY, len(first_pages) + RANGES_PER_QUERY, RANGES_PER_QUERY):
+            ranges, chunks = await reading
+            if end < len(first_pages):
+                reading = start_reading(end)
+            for records in ranges:
+                yield await asyncio.to_thread(convert_records, *records, len(table.columns))
             for chunk in chunks:
                 yield chunk
-            chunks = await reading
-        finally:
-            discard_future(reading)
-    for chunk in chunks:
-        yield chunk
+    finally:
+        discard_future(reading)

@@ -4,11 +4,14 @@ An agent hashes fewer than a million rows a second, on its event loop. The serve
 form of each value, and can use parallel workers. See journal/design/postgres-copy-speed.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from functools import partial
+
+from msgspec.structs import replace
 
 from tenantshift.postgres.schema.settings import build_setting_statement
-from tenantshift.postgres.schema.tables import ALL_ROWS, Column, SqlTable
-from tenantshift.postgres.sql.binary_copy import RowDigest, fetch_fields, format_copy_out
+from tenantshift.postgres.schema.tables import ALL_ROWS, Column, SqlTable, read_table_sizes
+from tenantshift.postgres.sql.binary_copy import RowChunk, RowDigest, format_copy_out, read_chunks
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer.reader import QueryGroup, SourceReader
 from tenantshift.postgres.transfer.row_queries import (
@@ -18,12 +21,12 @@ from tenantshift.postgres.transfer.row_queries import (
 )
 
 WORKER_COUNT = 4
+RANGE_SETTINGS = {"enable_tidscan": "on", "enable_seqscan": "off"}
 PARALLEL_SCAN_SETTINGS = {
     "max_parallel_workers_per_gather": str(WORKER_COUNT),
     "parallel_setup_cost": "0",
     "parallel_tuple_cost": "0",
     "enable_parallel_append": "on",
-    "enable_tidscan": "on",
 }
 WORKER_SETTINGS = {"max_parallel_workers": "1024"}
 """An import's sessions have no workers by default. `max_worker_processes` still limits them."""
@@ -82,34 +85,39 @@ def is_large_table(table: SqlTable) -> bool:
     return table.size.size_bytes >= MIN_LARGE_BYTES
 
 
-def _build_settings(table: SqlTable) -> dict[str, str]:
-    """A text form can depend on the search path, which a parallel query cannot reset."""
-    return PARALLEL_SCAN_SETTINGS if table.is_binary else {}
-
-
 def _parse_digest(text: bytes) -> RowDigest:
     """The text of a stale table is empty."""
     return RowDigest(*map(int, text.split(b" rows, hash "))) if text else RowDigest()
 
 
+def _build_range_digests(
+    table: SqlTable, source: str, build_condition: Callable[[range], str]
+) -> Iterator[str]:
+    """Yield queries for the digests of a large table's parts. Each gets the workers then free."""
+    size = table.size
+    step = max(1, size.page_count * BYTES_PER_RANGE // max(1, size.size_bytes))
+    first_pages = range(0, size.page_count, step)
+    for start in range(0, len(first_pages), RANGES_PER_QUERY):
+        yield " UNION ALL ".join(
+            build_digest_query(table, source, build_condition(range(page, page + step)))
+            for page in first_pages[start : start + RANGES_PER_QUERY]
+        )
+
+
+async def _add_digests(digest: RowDigest, chunks: AsyncIterator[RowChunk]) -> RowDigest:
+    async for chunk in chunks:
+        for (text,) in chunk.parse_rows():
+            digest = digest.combine(_parse_digest(text))
+    return digest
+
+
 async def _hash_large_table(reader: SourceReader, table: SqlTable) -> RowDigest:
-    size, source, settings = table.size, reader.get_source(table.name), _build_settings(table)
-    step, digest = max(1, size.page_count * BYTES_PER_RANGE // size.size_bytes), RowDigest()
-    conditions = [
-        build_range_condition(table, range(page, page + step))
-        for page in range(0, size.page_count, step)
-    ]
-    for start in range(0, len(conditions), RANGES_PER_QUERY):
-        query = " UNION ALL ".join(
-            build_digest_query(table, source, condition)
-            for condition in conditions[start : start + RANGES_PER_QUERY]
-        )
-        chunks = reader.read_query(
-            table.name, query, ["text"], settings | {"enable_seqscan": "off"}, bool(settings)
-        )
-        async for chunk in chunks:
-            for (text,) in chunk.parse_rows():
-                digest = digest.combine(_parse_digest(text))
+    """A text form can depend on the search path, which a parallel query cannot reset."""
+    source, digest = reader.get_source(table.name), RowDigest()
+    settings = RANGE_SETTINGS | (PARALLEL_SCAN_SETTINGS if table.is_binary else {})
+    for query in _build_range_digests(table, source, partial(build_range_condition, table)):
+        chunks = reader.read_query(table.name, query, ["text"], settings, table.is_binary)
+        digest = await _add_digests(digest, chunks)
     return digest
 
 
@@ -137,9 +145,15 @@ async def hash_target_table(
     session: SqlSession, table: SqlTable, source: str, has_workers: bool
 ) -> str:
     """`TargetWriter.prepare_tables` has removed the expressions that planning would evaluate."""
-    setup = []
-    if has_workers and is_large_table(table) and (settings := _build_settings(table)):
-        setup.append(build_setting_statement(settings | WORKER_SETTINGS, is_local=True))
-    query = format_copy_out(build_digest_query(table, source))
-    ((digest,),) = await fetch_fields(session, *setup, query)
-    return digest.decode()
+    if not is_large_table(table) or table.routing_parent:
+        queries, settings = [build_digest_query(table, source)], {"enable_seqscan": "on"}
+    else:
+        table = replace(table, size=(await read_table_sizes(session, [table.name]))[table.name])
+        queries = list(_build_range_digests(table, source, build_page_condition))
+        settings = RANGE_SETTINGS | (
+            PARALLEL_SCAN_SETTINGS | WORKER_SETTINGS if has_workers else {}
+        )
+    setup, digest = build_setting_statement(settings, is_local=True), RowDigest()
+    for query in queries:
+        digest = await _add_digests(digest, read_chunks(session, setup, format_copy_out(query)))
+    return str(digest)

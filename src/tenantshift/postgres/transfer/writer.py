@@ -47,9 +47,10 @@ MAX_REINSERTED_ROWS = 50_000  # in one statement
 
 # In an earlier release, a worker cannot join a database that accepts no connections.
 _FIRST_MINOR_VERSIONS_WITH_WORKERS = {15: 11, 16: 7, 17: 3}
-# Each process of a build needs 32 MB.
+# Each process of a build needs 32 MB. A build that starts without a worker never gets one.
 _PARALLEL_BUILD_SETTINGS = f"""{build_setting_statement(WORKER_SETTINGS, is_local=True)},
-    set_config('max_parallel_maintenance_workers', '{WORKER_COUNT}', true),
+    set_config('max_parallel_maintenance_workers', least({WORKER_COUNT},
+        (current_setting('max_worker_processes')::int - 1) / $build_count)::text, true),
     set_config(name, greatest(setting::int, {64 * 1024 * (WORKER_COUNT + 1)})::text, true)
 FROM pg_settings WHERE name = 'maintenance_work_mem'"""
 _IDENTIFIER = re.compile(r'((?:"[^"]*")+)|[^".]+')
@@ -295,7 +296,8 @@ class TargetWriter:
         if builds and table.size.size_bytes < MIN_REINDEXED_BYTES:
             return [";".join(builds)]  # Each transaction that replaces files scans all buffers.
         if is_large_table(table) and self._has_workers():
-            return [f"{_PARALLEL_BUILD_SETTINGS}; {build}" for build in builds]
+            settings = _PARALLEL_BUILD_SETTINGS.replace("$build_count", str(len(builds)))
+            return [f"{settings}; {build}" for build in builds]
         return builds
 
     async def load_statistics(self, step: LoadStatistics) -> None:
