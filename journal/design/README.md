@@ -86,6 +86,8 @@
 - [Reads on a superseded PostgreSQL primary](postgres-reads.md)
 - [The gateway's control plane](gateway-control-plane.md)
 - [The gateway's data plane](gateway-data-plane.md)
+- [Moving a session to another backend](session-transfer.md)
+- [Moving a tenant that always has a report open](long-reports.md)
 - [The connection budget](gateway-connection-budget.md)
 - [Throttling a tenant's writes](gateway-throttle.md)
 - [Restarting and adding gateways](gateway-restarts.md)

@@ -3,14 +3,12 @@
 import asyncio
 from collections import Counter
 from collections.abc import Callable, Hashable
-from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from tenantshift.concurrency.tasks import discard_future
-from tenantshift.gateway.data.connection import MAX_BUFFER_BYTES, MAX_SLICE_BYTES, Connection
-from tenantshift.gateway.data.errors import BackendError, FatalError, ProtocolError, SqlState
+from tenantshift.gateway.data.connection import MAX_BUFFER_BYTES, MAX_SLICE_BYTES
+from tenantshift.gateway.data.errors import FatalError, ProtocolError, SqlState
 from tenantshift.gateway.data.messages import (
-    BACKEND_KEY,
     BIND_COMPLETE,
     CLOSE,
     CLOSE_COMPLETE,
@@ -28,7 +26,6 @@ from tenantshift.gateway.data.messages import (
     PARAMETER_DESCRIPTION,
     PARAMETER_STATUS,
     PARSE_COMPLETE,
-    QUERY,
     READY_FOR_QUERY,
     ROW_DESCRIPTION,
     STATUS_IDLE,
@@ -37,22 +34,16 @@ from tenantshift.gateway.data.messages import (
     TERMINATE,
     build_error,
     build_message,
-    build_own_statement,
-    finish_own_batch,
-    parse_data_row,
-    parse_error,
     parse_parameter_status,
     unpack_header,
 )
+from tenantshift.gateway.data.own_statements import MAX_INSPECTED_MESSAGE_BYTES, ServerConnection
 from tenantshift.gateway.interface import TenantTarget, get_boot_time
 from tenantshift.protocol.errors import TenantshiftError
 
 if TYPE_CHECKING:
     from tenantshift.gateway.data.session import Session
 
-MAX_INSPECTED_MESSAGE_BYTES = 1 << 20
-MAX_OWN_RESULT_BYTES = 64 << 20
-RESET_TIMEOUT_SECONDS = 5.0
 EXIT_TIMEOUT_SECONDS = 5.0
 """Maximum time for which a closed backend counts toward the limits while its process exits."""
 ABANDONED_STATEMENT_SECONDS = 60.0
@@ -68,9 +59,6 @@ _INSPECTED_KINDS = frozenset(
     (READY_FOR_QUERY, COMMAND_COMPLETE, ROW_DESCRIPTION, PARAMETER_DESCRIPTION, PARAMETER_STATUS)
 )
 _OPAQUE_KINDS = frozenset((DATA_ROW, COPY_DATA, BIND_COMPLETE))
-_OWN_REPLY_KINDS = frozenset(
-    (ERROR_RESPONSE, DATA_ROW, ROW_DESCRIPTION, NOTIFICATION, BACKEND_KEY, PARAMETER_STATUS)
-)
 _RESULT_DESCRIPTION_KINDS = frozenset((ROW_DESCRIPTION, NO_DATA))
 _COMPLETION_KINDS = frozenset((PARSE_COMPLETE, CLOSE_COMPLETE))
 _ABANDONED_WAIT_FIELD = b"\0RSyncRepWaitForLSN\0"  # The routine's name is never translated.
@@ -86,9 +74,6 @@ _CHANGED_RESULT_ERROR = build_error(  # Drivers prepare again after an error of 
     "cached plan must not change result type",
     routine="RevalidateCachedQuery",
 )
-_BEGIN_READ = build_own_statement(b"BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY")
-_RESTRICT_SEARCH_PATH = build_own_statement(b"SET LOCAL search_path = pg_catalog, pg_temp")
-_END_READ = SYNC_MESSAGE + finish_own_batch(build_own_statement(b"ROLLBACK"))
 
 
 def _is_short_message(kind: int, length: int) -> bool:
@@ -96,17 +81,7 @@ def _is_short_message(kind: int, length: int) -> bool:
     return kind in _MESSAGE_KINDS and length <= MAX_SMALL_MESSAGE_BYTES
 
 
-@dataclass
-class BatchReply:
-    """The server's answer to one batch of the gateway's own."""
-
-    rows: list[bytes] = field(default_factory=list)  # the bodies of DataRow messages
-    result_fields: bytes = b""  # of the last RowDescription
-    error: BackendError | None = None
-    byte_count: int = 0
-
-
-class Backend(Connection):
+class Backend(ServerConnection):
     """`key` is equal for backends whose logins are interchangeable."""
 
     __slots__ = (
@@ -123,8 +98,6 @@ class Backend(Connection):
         super().__init__()
         self.target = target
         self.key = key
-        self.cancel_key = bytes(8)
-        self.parameters: dict[bytes, bytes] = {}
         self.started_at = self.granted_at = self.released_at = get_boot_time()
         self.session: Session | None = None
         self.owner: Session | None = None
@@ -144,7 +117,6 @@ class Backend(Connection):
         self._completed_close_count = 0  # since the last ReadyForQuery
         self._probe_close_counts: set[int] = set()  # `sent_close_count` at each unanswered probe
         self.unsent_bytes = 0  # of a request that is being streamed
-        self.status = STATUS_IDLE
         self.is_copy_in = False
         self.ended_copy_counts = Counter[int]()
         """By batch index: the copies that the client has ended before their CopyInResponse."""
@@ -154,7 +126,6 @@ class Backend(Connection):
         self.is_cancelling = False
         self.has_failed = False  # since the last ReadyForQuery
         self.unreceived_bytes = 0  # of a reply that is being streamed
-        self._notifications: list[bytes] = []  # that have arrived among the gateway's own replies
         self._lease_wait: asyncio.Task[None] | None = None
         self._is_commit_confirmed = False
         self._discarded_bytes = 0
@@ -196,89 +167,6 @@ class Backend(Connection):
         self._probe_close_counts.add(self.sent_close_count)
         self.last_request_kind = FLUSH
         return _CLOSE_OF_NO_PORTAL + build_message(FLUSH)
-
-    async def run_queries(self, *queries: bytes) -> list[bytes]:
-        """Run the gateway's own `queries` while no client is attached, and return their rows."""
-        messages = b"".join(build_message(QUERY, query + b"\0") for query in queries)
-        return await self.run_batches(messages, len(queries))
-
-    async def read_catalogs(
-        self, messages: bytes, first_messages: bytes = b""
-    ) -> list[list[bytes]]:
-        """Return the rows of the gateway's own statements, and leave a client's state as it is.
-
-        `messages` see only `pg_catalog`, and `first_messages` the client's `search_path`.
-        """
-        messages = _BEGIN_READ + first_messages + _RESTRICT_SEARCH_PATH + messages + _END_READ
-        return [parse_data_row(row) for row in await self.run_batches(messages, 2)]
-
-    async def run_batches(self, messages: bytes, batch_count: int) -> list[bytes]:
-        """Return the rows of all batches, or raise the first error once all are answered."""
-        replies = await self.exchange_batches(messages, batch_count)
-        if error := next((reply.error for reply in replies if reply.error), None):
-            raise error
-        return [row for reply in replies for row in reply.rows]
-
-    async def exchange_batches(self, messages: bytes, batch_count: int) -> list[BatchReply]:
-        self.send_bytes(messages)
-        return [await self._read_batch_reply() for _ in range(batch_count)]
-
-    async def read_results(self) -> list[bytes]:
-        """Return the bodies of the DataRow messages before the next ReadyForQuery."""
-        return await self.run_batches(b"", 1)
-
-    async def run_reset(self, messages: bytes) -> None:
-        """Run one batch, or raise its first error at once. The backend is then unusable."""
-        timer = asyncio.get_running_loop().call_later(RESET_TIMEOUT_SECONDS, self.abort)
-        self.send_bytes(messages)
-        try:
-            if error := (await self._read_batch_reply(ends_at_error=True)).error:
-                raise error
-        finally:
-            timer.cancel()
-        self._notifications.clear()  # They were for the former client.
-
-    async def _read_batch_reply(self, ends_at_error: bool = False) -> BatchReply:
-        reply = BatchReply()
-        while not (self.buffer and self._parse_own_replies(reply)):
-            if reply.error and (ends_at_error or self.is_closed):
-                raise reply.error
-            await self.wait_for_input()
-        return reply
-
-    def _parse_own_replies(self, reply: BatchReply) -> bool:
-        """Move the complete messages of `buffer` to `reply`. Return whether its batch has ended."""
-        buffer, offset, kind = self.buffer, 0, 0
-        size, self.required_bytes = len(buffer), 0
-        while kind != READY_FOR_QUERY and offset + HEADER_BYTES <= size:
-            next_kind, length = unpack_header(buffer, offset)
-            if not 4 <= length <= MAX_INSPECTED_MESSAGE_BYTES:
-                raise ProtocolError(f"the server sent a message of kind={next_kind} and {length=}")
-            if (end := offset + length + 1) > size:
-                self.required_bytes = length + 1
-                break
-            if (kind := next_kind) in _OWN_REPLY_KINDS:
-                self._apply_own_reply(reply, kind, bytes(buffer[offset + HEADER_BYTES : end]))
-            offset = end
-        del buffer[:offset]
-        reply.byte_count += offset
-        if reply.byte_count > MAX_OWN_RESULT_BYTES:
-            raise ProtocolError(f"a result exceeds {MAX_OWN_RESULT_BYTES} bytes")
-        return kind == READY_FOR_QUERY
-
-    def _apply_own_reply(self, reply: BatchReply, kind: int, body: bytes) -> None:
-        if kind == ERROR_RESPONSE:
-            reply.error = reply.error or parse_error(body)
-        elif kind == DATA_ROW:
-            reply.rows.append(body)
-        elif kind == ROW_DESCRIPTION:
-            reply.result_fields = body[2:]
-        elif kind == NOTIFICATION:
-            self._notifications.append(body)
-        elif kind == BACKEND_KEY:
-            self.cancel_key = body
-        else:
-            self.parameters.update([parse_parameter_status(body)])
 
     def retire(self, timeout_seconds: float = EXIT_TIMEOUT_SECONDS) -> None:
         """End the connection. The server rolls back an open transaction or batch.

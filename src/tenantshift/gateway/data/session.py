@@ -229,6 +229,8 @@ class Session(Connection):
             try:
                 self.obstacle = await read_session_state(self, backend, is_moving)
             except BackendError as error:
+                if not backend.is_idle():  # A timeout has failed the probe's own rollback.
+                    raise
                 self.obstacle = f"state that could not be read ({error})"
             if is_releasable := not (self.obstacle or backend.buffer):
                 self._probed_at = (-1, False)

@@ -10,8 +10,6 @@ from tenantshift.gateway.data.messages import (
     BIND,
     EXECUTE,
     QUERY,
-    STATUS_IDLE,
-    STATUS_IN_TRANSACTION,
     build_message,
     build_own_statement,
     build_parse,
@@ -98,7 +96,6 @@ async def end_prologue(backend: Backend) -> bool:
     messages = build_own_statement(query) + build_own_statement(b"ROLLBACK")
     if await backend.run_batches(finish_own_batch(messages), 1):
         raise BackendError(SqlState.ADMIN_SHUTDOWN, "the transaction had written")
-    backend.status = STATUS_IDLE
     return False
 
 
@@ -106,5 +103,4 @@ async def repeat_prologue(backend: Backend, prologue: list[bytes]) -> bool:
     """Open the transaction that `end_prologue` has rolled back, and keep the backend."""
     statements = (statement for text in prologue for statement in list_statement_texts(text))
     await backend.run_batches(finish_own_batch(b"".join(map(build_own_statement, statements))), 1)
-    backend.status = STATUS_IN_TRANSACTION
     return False

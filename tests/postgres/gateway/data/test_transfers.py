@@ -7,7 +7,7 @@ import random
 import psycopg
 import pytest
 
-from tenantshift.gateway.data import session_state
+from tenantshift.gateway.data import own_statements, session_state
 from tenantshift.gateway.data import tenant as tenant_module
 from tenantshift.gateway.data.messages import build_error
 from tenantshift.gateway.data.statements import StatementRegistry
@@ -247,6 +247,17 @@ def test_backend_that_is_terminated_before_its_first_use_is_replaced(proxy, monk
 
     monkeypatch.setattr(StatementRegistry, "replay_executable_statements", receive_error)
     assert (fetch_value(client, "SELECT 1"), errors) == (1, [])
+
+
+@pytest.mark.parametrize("is_rolled_back", [True, False])
+def test_failed_probe_leaves_no_transaction_to_the_client(proxy, monkeypatch, is_rolled_back):
+    tenant, client = connect_session(proxy)
+    proxy.execute_on_server("REVOKE SELECT ON pg_depend FROM PUBLIC", database=tenant)
+    if not is_rolled_back:
+        monkeypatch.setattr(own_statements, "_END_READ", SYNC + build_statement("invalid") + SYNC)
+    assert not reclaim_backend(proxy)
+    with contextlib.nullcontext() if is_rolled_back else pytest.raises(psycopg.OperationalError):
+        assert fetch_value(client, "SHOW search_path") == '"$user", public'
 
 
 def test_session_keeps_its_backend_if_the_cutover_is_called_off(proxy):
