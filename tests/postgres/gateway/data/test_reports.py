@@ -154,7 +154,12 @@ def test_only_a_holder_takes_advisory_locks_before_an_escalated_cutover(proxy, e
     other.execute("INSERT INTO note VALUES (1)")
     lock = executor.submit(other.execute, "SELECT pg_advisory_lock(3)")
     proxy.wait_for_statistic("waiting_client_count", 1)
-    holder.execute("SELECT pg_advisory_lock(2)")
+    nested_lock = executor.submit(holder.execute, "SELECT pg_advisory_lock(2)")
+    for _ in range(2):  # Only the second list was read after the statement had arrived.
+        proxy.wait_for_statistic("waiting_client_count", 2)
+        prepare_pause(proxy, tenant, lock_holder_pids=[holder.info.backend_pid])
+    nested_lock.result()
+    assert not lock.done()
     holder.execute("SELECT pg_advisory_unlock_all()")
     proxy.transfer_sessions(tenant)
     lock.result()
