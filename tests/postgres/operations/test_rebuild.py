@@ -136,7 +136,7 @@ def test_paused_agent_does_not_run_the_hook_in_the_next_incarnation(create_clust
 
 
 @pytest.mark.parametrize("command", [pytest.param("drain", marks=pytest.mark.extended), "rebuild"])
-def test_operation_finishes_although_agent_restarts_roll_back_its_moves(create_cluster, command):
+def test_operation_keeps_its_move_through_repeated_agent_restarts(create_cluster, command):
     cluster = create_postgres_cluster(create_cluster, app_server_count=0)
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     steps = ["postgres.after_first_round", "server.before_import_prepared"]  # source, then target
@@ -159,8 +159,7 @@ def test_operation_finishes_although_agent_restarts_roll_back_its_moves(create_c
             agent.start()
         assert cluster.wait_for_operation(operation_id, "paused")["state"] == "succeeded"
 
-    phases = [move["phase"] for move in cluster.list_moves()]
-    assert phases.count("rolled_back") >= restart_count
+    assert {move["phase"] for move in cluster.list_moves()} == {"succeeded"}
     assert_nothing_leaked(cluster)
 
 
