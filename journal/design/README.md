@@ -92,6 +92,7 @@
 - [Throttling a tenant's writes](gateway-throttle.md)
 - [Restarting and adding gateways](gateway-restarts.md)
 - [Reads from standbys](gateway-standby-reads.md)
+- [The gateway's speed](gateway-speed.md)
 - [A cancelled commit through PgBouncer](cancelled-commits.md)
 - [Servers whose promotion can lose commits](durability.md)
 - [A move must not leave a tenant outside the WAL archive](wal-archiving.md)

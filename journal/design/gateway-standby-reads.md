@@ -3,7 +3,7 @@
 ## The problem
 
 A standby has two ways to give a wrong answer. It can be behind, and it keeps answering after its tenant has moved: the fence ends only the primary's
-backends, and a standby that has not replayed the fence still admits new ones.
+backends. An agent ends those on the standbys afterwards, but only on the ones that it reaches.
 
 ## The lag
 
@@ -38,4 +38,5 @@ chooses its instance at each transaction, and changes it as it changes backends 
 
 ## Wrong guesses
 
+- The first test of a retired copy also passed without the grant, because the agent ended the session on the standby first. It now pauses that agent at the handoff, and fails without the grant.
 - The first test paused the standby with `pg_wal_replay_pause`, and the client never left it. Patroni resumes a paused replay. The test now stops the startup process.

@@ -1,5 +1,6 @@
 """`read_only_url` reads from a recent standby or the primary, and never from a retired copy."""
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -115,15 +116,17 @@ def test_move_waits_for_a_transaction_on_a_standby_and_its_client_follows(cluste
         assert reader.execute(STATE_QUERY).fetchone() == (False, 2)
 
 
-def test_gateway_that_missed_a_move_returns_no_row_of_the_retired_copy(cluster, tenant, standby):
-    """The standby still answers, because it has not replayed the fence."""
+def test_gateway_that_missed_a_handoff_returns_no_row_of_the_retired_copy(
+    cluster, tenant, stopped_standby_agent
+):
+    """No agent of the source runs, so only the grant's expiry tells the gateway."""
     reader, gateway = connect_reader(cluster, tenant), cluster.get_process(GATEWAY).find_process()
     begin_on_standby(reader)
-    with reader, pause_replay(standby), ThreadPoolExecutor() as executor:
+    with reader, contextlib.ExitStack() as cleanup:
         with pause_processes([gateway]):
-            operation_id = cluster.start_operation("move", tenant, "--to=db-1")
-            wait_until(lambda: cluster.get_tenants()[tenant]["server"] == "db-1", "it has moved")
-            read = executor.submit(execute_with_timeout, reader, COUNT_QUERY, 60)
-            wait_until(lambda: reader.pgconn.is_busy(), "the query has been sent")
-        assert read.result() is None
-    cluster.assert_operation_reaches(operation_id, "succeeded")
+            handoff = cluster.pause_operation_at(
+                "server.after_handoff_committed", "move", tenant, "--to=db-1"
+            )
+            move = cleanup.enter_context(handoff)
+        assert execute_with_timeout(reader, COUNT_QUERY, 60) is None
+    move.assert_ends_in("succeeded")
