@@ -59,4 +59,4 @@ without a lock between them. `CREATE INDEX CONCURRENTLY` waits for the snapshot 
 ## Limits
 
 The copy starts over after `CREATE EXTENSION`, a new collation, a change to a schema's privileges or to the order of the schema's roles, and after any change in a database with a tablespace.
-So it does after a change that drops or alters an object, if the schema has a column or an array of a type such as `regclass`. Adding a value to an enum copies its tables again.
+So it does after a change that drops or alters an object, if an array or record constant contains a `regclass` or the like. At first any such column did that, and 21 of 36 patches in the differential test were refused. Adding a value to an enum copies its tables again.

@@ -32,6 +32,7 @@ CREATE INDEX ON event (total);
 CREATE TABLE event_1 PARTITION OF event FOR VALUES FROM (0) TO (10);
 CREATE TABLE event_other PARTITION OF event DEFAULT;
 INSERT INTO event SELECT n % 20, n FROM generate_series(1, 3000) n;
+CREATE TABLE bookmark AS SELECT 'item'::regclass AS target, ARRAY['note'::regclass] AS others;
 CREATE MATERIALIZED VIEW summary AS SELECT mood, count(*) FROM item GROUP BY 1;
 CREATE VIEW sad_item AS SELECT id FROM item WHERE mood = 'sad';
 -- check
@@ -46,6 +47,8 @@ MIGRATIONS = {
     "INSERT INTO tag VALUES (DEFAULT, 1, '{fine}')",
     "columns": "ALTER TABLE item ADD rank int NOT NULL DEFAULT 7, ADD labels text[] DEFAULT '{a}';"
     "ALTER TABLE item ALTER rank SET DEFAULT 8, ADD comment text; ALTER TABLE event ADD note text",
+    "enum column": "CREATE TYPE state AS ENUM ('open', 'closed');"
+    "ALTER TABLE item ADD state state DEFAULT 'closed'; CREATE INDEX ON item (state)",
     "indexes": "CREATE UNIQUE INDEX ON item (normalize_name(name)); DROP INDEX item_name;"
     "CREATE INDEX ON summary (count); ALTER TABLE item ADD CHECK (normalize_name(name) <> '')",
     "partition": "CREATE TABLE event_3 PARTITION OF event FOR VALUES FROM (20) TO (30);"
@@ -112,7 +115,7 @@ def test_migration_keeps_the_rows_that_it_does_not_change(servers, versions, nam
     pair.assert_equal_on_source_version(versions)
 
 
-@pytest.mark.parametrize("name", ["table", "columns", "indexes"])
+@pytest.mark.parametrize("name", ["columns", "enum column", "indexes"])
 def test_resumed_copy_follows_an_earlier_migration(servers, versions, name):
     pair = DatabasePair(servers, parse_case(CASE))
     with interrupt_move(servers, pair, SOURCE, "stream"):
@@ -159,6 +162,15 @@ def test_copy_starts_over_if_no_patch_is_right(servers, versions, migration):
         xid = read_target_xid(servers)
         pair.write_to_both(migration)
     assert count_kept_items(pair, xid) == 0
+    pair.assert_equal_on_source_version(versions)
+
+
+@pytest.mark.parametrize("constant", ["'{item}'::regclass[]", "'(item,)'::bookmark"])
+def test_constant_keeps_naming_a_table_that_a_migration_alters(servers, versions, constant):
+    view = f"CREATE VIEW audited AS SELECT {constant} AS value;"
+    pair = DatabasePair(servers, parse_case(CASE.replace("-- check", f"{view}\n-- check")))
+    with suspend_move(servers, pair, "stream"):
+        pair.write_to_both("ALTER TABLE item ADD rank int")
     pair.assert_equal_on_source_version(versions)
 
 

@@ -20,8 +20,11 @@ MissingValues = dict[str, dict[str, str]]
 _QUOTED_NAME = """concat('"', replace(nspname::text, '"', '""'), '"."',
     replace(relname::text, '"', '""'), '"')"""
 # The input function of any other type could run a tenant's code, or need another server's OIDs.
-HAS_PORTABLE_MISSING_VALUE = """atthasmissing AND atttypid IN (
+_HAS_PLAIN_TYPE = """atttypid IN (
     SELECT oid FROM pg_type WHERE typtype = 'e' OR oid < 10000 AND typname !~ '^_?(reg|aclitem)')"""
+# A value that is not ASCII must travel in rows, which the checks of collations and of words read.
+HAS_PORTABLE_MISSING_VALUE = rf"""CASE WHEN atthasmissing AND {_HAS_PLAIN_TYPE}
+    THEN attmissingval::text !~ '[^\x01-\x7f]' ELSE false END"""
 _MISSING_VALUES_QUERY = f"""
 SELECT {_QUOTED_NAME}, json_object_agg(attname, attmissingval::text)
 FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
@@ -152,6 +155,7 @@ class DetachedStorage:
         self._session = session
         self._schema = f"tenantshift_{secrets.token_hex(8)}"
         self._tables: list[_StoredTable] = []
+        self._matches: list[tuple[_StoredTable, _StoredTable]] = []  # before and after the patch
         self._built_files: list[int] = []
         self._holder_names: list[list[str]] = []  # for each table
 
@@ -207,13 +211,22 @@ class DetachedStorage:
             f"REINDEX TABLE {table.name}",
         ]
 
+    async def match_tables(self) -> None:
+        """Call after the patch, while each type that it has created still has a new OID."""
+        oids = await resolve_relations(self._session, [table.name for table in self._tables])
+        tables = {table.name: table for table in await self._read_tables(list(filter(None, oids)))}
+        self._matches = [
+            (old, new)
+            for old in self._tables
+            if (new := tables.get(old.name)) and new.accepts_rows_of(old)
+        ]
+
     async def attach_tables(self, missing_values: MissingValues) -> set[int]:
         """Return the OIDs of the tables that have their rows again."""
         session, attached_oids = self._session, set()
-        oids = await resolve_relations(session, [table.name for table in self._tables])
-        tables = {table.name: table for table in await self._read_tables(list(filter(None, oids)))}
-        for old in self._tables:
-            if (new := tables.get(old.name)) and new.accepts_rows_of(old):
+        tables = {t.oid: t for t in await self._read_tables([new.oid for _, new in self._matches])}
+        for old, new in self._matches:
+            if tables[new.oid].accepts_rows_of(old):  # Its values can contain their types' OIDs.
                 values = missing_values.get(new.name, {})
                 await session.execute(*self._build_attachment(old, new, values))
                 attached_oids.add(new.oid)
@@ -246,9 +259,8 @@ class DetachedStorage:
                 statements.append(_SWAP_FILES.format(columns=_INDEX_FILE_COLUMNS, **files))
         missing = [column.missing_value for column in old.columns]
         missing += [values.get(column.name) for column in new.columns[len(missing) :]]
-        condition = HAS_PORTABLE_MISSING_VALUE.replace("atthasmissing", "true")
         return statements + [
-            _SET_MISSING_VALUE.format(quote_literal(value), oids["new"], number, condition)
+            _SET_MISSING_VALUE.format(quote_literal(value), oids["new"], number, _HAS_PLAIN_TYPE)
             for number, value in enumerate(missing, start=1)
             if value
         ]

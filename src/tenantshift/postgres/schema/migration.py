@@ -59,9 +59,10 @@ async def migrate_database(
         storage = DetachedStorage(session)
         await storage.detach_tables(patch.names)
         await restorer.run_script(session.info.dbname, patch.preamble + patch.script)
-        attached_oids = await storage.attach_tables(missing_values)
+        await storage.match_tables()
         if type_oids:
             await renumber_unstored_types(session, type_oids)
+        attached_oids = await storage.attach_tables(missing_values)
         unanalyzed_names = await storage.suspend_empty_indexes()
         rows = await session.fetch_rows(_UNANALYZED_TABLES_QUERY, old_oids)
         oid_pairs = zip(named_oids, await resolve_relations(session, table_names), strict=True)

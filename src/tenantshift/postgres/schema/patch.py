@@ -38,6 +38,9 @@ _INDEX_ATTACHMENT = re.compile(STATEMENT_PREFIX + rb"ALTER INDEX %s ATTACH " % _
 # Such a constant needs a use of its type other than the cast of a scalar literal.
 _OID_TYPE = rb'"reg(?:class|type|proc|procedure|oper|operator)"'
 _OID_CONTAINER = re.compile(rb"(?<!'::)%s|%s\[" % (_OID_TYPE, _OID_TYPE))
+_LITERAL_CAST = re.compile(rb"'::%s" % _NAME)
+# A partition's bound has no cast, and a range's multirange has another name.
+_HIDDEN_CONSTANT = re.compile(rb"'::%s\[|PARTITION BY | AS RANGE " % _OID_TYPE)
 
 
 class _Statement(NamedTuple):
@@ -79,7 +82,7 @@ class PatchBase:
         if None in subjects or self._has_storage_setting:
             return None
         dropped = self._find_dependents({name for name in subjects if name})
-        if dropped and any(map(_has_oid_container, self._statements)):
+        if dropped and self._has_oid_constant():
             return None
         kept = [s.entry for s in self._statements if s.entry.digest not in dropped]
         kept_digests = {entry.digest for entry in kept}
@@ -94,6 +97,17 @@ class PatchBase:
             script + entries[-1].script,
             set(QUALIFIED_NAME.findall(script)),
             len(added),
+        )
+
+    def _has_oid_constant(self) -> bool:
+        """Return whether a constant may contain an OID that no dependency records."""
+        users = [s for s in self._statements if _OID_CONTAINER.search(s.text)]
+        names = {name for statement in users for name in statement.dependent_names}
+        containers = [*users, *self._find_dependents(names).values()]
+        casts = {b"'::" + name for statement in containers for name in statement.dependent_names}
+        return any(
+            _HIDDEN_CONSTANT.search(s.text) or not casts.isdisjoint(_LITERAL_CAST.findall(s.text))
+            for s in containers
         )
 
     def _find_subject(self, statement: _Statement) -> bytes | None:
@@ -121,10 +135,6 @@ def _parse_entry(entry: RestoreEntry) -> _Statement:
     if index_name := find_index_name(text):
         return _Statement(entry, text, [index_name])
     return _Statement(entry, text, _ATTACHMENT.findall(text) if text.startswith(b"ALTER ") else [])
-
-
-def _has_oid_container(statement: _Statement) -> bool:
-    return bool(_OID_CONTAINER.search(statement.text))
 
 
 def _delay_attachments(scripts: list[bytes]) -> list[bytes]:

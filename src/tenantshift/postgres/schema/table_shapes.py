@@ -11,12 +11,15 @@ from tenantshift.postgres.schema.detached_storage import HAS_PORTABLE_MISSING_VA
 from tenantshift.postgres.schema.tables import SqlTable
 from tenantshift.postgres.sql.session import SqlSession
 
+_OID_TYPES = "SELECT oid FROM pg_type WHERE oid < 10000 AND typname ~ '^_?reg'"
 # The row type has a new version after the table was renamed. `xmin` also shows a reversed change.
-# A value that is not ASCII would have to pass the checks of collations and of text search.
-_SHAPES_QUERY = rf"""
+_SHAPES_QUERY = f"""
 SELECT format('%I.%I', nspname, relname),
     concat_ws(' ', c.oid, relfilenode, relreplident, t.xmin, identity_indexes),
-    coalesce(layouts, '{{}}'), coalesce(versions, '{{}}'), coalesce(last_opaque_number, 0)
+    coalesce(layouts, '{{}}'), coalesce(versions, '{{}}'), coalesce(last_opaque_number, 0),
+    EXISTS (SELECT FROM pg_attribute WHERE attrelid >= 16384 AND atttypid IN ({_OID_TYPES})
+        UNION ALL SELECT FROM pg_type WHERE typbasetype IN ({_OID_TYPES})
+        UNION ALL SELECT FROM pg_range WHERE rngsubtype IN ({_OID_TYPES}))
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = reltype
 LEFT JOIN (
     SELECT indrelid, array_agg(indexrelid ORDER BY indexrelid) FROM pg_index
@@ -26,8 +29,7 @@ LEFT JOIN (
         array_agg(concat_ws(' ', attname, atttypid, atttypmod, attcollation, attgenerated)
                   ORDER BY attnum),
         json_object_agg(concat('"', replace(attname::text, '"', '""'), '"'), xmin),
-        max(attnum) FILTER (WHERE atthasmissing AND CASE WHEN {HAS_PORTABLE_MISSING_VALUE}
-            THEN attmissingval::text ~ '[^\x01-\x7f]' ELSE true END)
+        max(attnum) FILTER (WHERE atthasmissing AND NOT {HAS_PORTABLE_MISSING_VALUE})
     FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
         AND attrelid IN (SELECT oid FROM pg_class WHERE relkind IN ('r', 'm'))
     GROUP BY 1) a(oid, layouts, versions, last_opaque_number) ON a.oid = c.oid
@@ -40,6 +42,7 @@ class TableShape(NamedTuple):
     layouts: list[str]  # of each column, in the order of their numbers
     versions: dict[str, str]  # by the quoted name of a column
     last_opaque_number: int  # of a column whose value in older rows the target cannot reproduce
+    has_oid_types: bool  # whether any column or type of the database is based on one like regclass
 
 
 class TableChanges(NamedTuple):
@@ -53,9 +56,9 @@ async def read_table_shapes(session: SqlSession) -> dict[str, TableShape]:
     return {name: TableShape(*shape) for name, *shape in await session.fetch_rows(_SHAPES_QUERY)}
 
 
-def _may_store_oids(table: SqlTable) -> bool:
-    """What the target creates again has another OID. A patch checks only the dumped tables."""
-    return table.is_extension_member and not table.is_binary
+def _may_store_oids(table: SqlTable, shape: TableShape) -> bool:
+    """What the target creates again has another OID. Such a value travels as text."""
+    return shape.has_oid_types and not table.is_binary
 
 
 def _has_same_rows(
@@ -69,7 +72,9 @@ def _has_same_rows(
         and new.layouts[: len(old.layouts)] == old.layouts
         and all(new.versions.get(name) == old.versions.get(name) for name in identifying_names)
         and (new_table.key, new_table.is_streamed) == (old_table.key, old_table.is_streamed)
-        and not (_may_store_oids(new_table) or new_table.routing_parent or old_table.routing_parent)
+        and not (
+            _may_store_oids(new_table, new) or new_table.routing_parent or old_table.routing_parent
+        )
         and not (is_extended and not (new_table.key and new_table.is_binary))
         and new.last_opaque_number <= len(old.layouts)
     )
