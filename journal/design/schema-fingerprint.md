@@ -38,6 +38,7 @@ The hash costs 150 ms in the backend and 50 in the agent, against 350 for an inv
 | The source and the dry run keep the results for 16 fingerprints. | The inventory, `pg_dump`, the tables and the upgrade's plan |
 | The target keeps the pairs of fingerprint and expected inventory that it has verified. | Each later inventory, and the second one of a patched copy |
 | The source remembers each database's fingerprint under its schema stamp, which a round reads anyway. | The hash itself in a catch-up |
+| A staged copy stores a hash of the stamp. While that is unchanged, its catch-up sends no schema. | With 48 different schemas, each was evicted before its catch-up, and the cutovers took 175 s instead of about 50. |
 | The first moves of a drain wait up to 3 s for one analysis. | With 4 at a time, a third of 12 tenants had missed the cache. |
 
 ## Sharing results between tenants

@@ -36,6 +36,23 @@ def start_slow_backup(connection, directory):
     return subprocess.Popen([program, f"--dbname={conninfo}", *options])
 
 
+def test_catch_up_sends_no_unchanged_schema(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, orchestrator_count=1)
+    tenants = cluster.create_tenants("db-0", count=2, file_count=0)
+    query = "SELECT count(*) FROM tenantshift.import_schemas"
+
+    with (
+        cluster.suspend_operation_at("orchestrator.before_staging_sync", "drain", "db-0") as drain,
+        connect_to_server(cluster, "db-1") as target,
+    ):
+        target.execute("DELETE FROM tenantshift.import_schemas")  # A dump would store it again.
+    drain.assert_ends_in("succeeded")
+
+    assert cluster.count_tenants_by_server() == {"db-1": len(tenants)}
+    with connect_to_server(cluster, "db-1") as target:
+        assert fetch_value(target, query) == 0
+
+
 def test_migration_of_all_tenants_keeps_their_staged_rows(create_cluster, tmp_path):
     servers = [{"name": "db-0"}, {"name": "db-1", "replica_count": 2}]
     cluster = create_postgres_cluster(

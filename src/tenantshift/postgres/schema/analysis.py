@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import hashlib
+import secrets
 from collections import ChainMap, OrderedDict
 from collections.abc import Hashable
+from operator import countOf
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -43,7 +45,7 @@ MAX_DUMP_WAIT_SECONDS = 3.0
 
 # What a fingerprint covers and a stamp does not.
 _CONTEXT_QUERY = """
-SELECT oid, current_setting('client_encoding'),
+SELECT oid, dattablespace, current_setting('client_encoding'),
     ARRAY(SELECT concat(oid, ' ', rolname) FROM pg_authid WHERE rolsuper ORDER BY 1),
     ARRAY(SELECT concat(oid, ' ', spcname) FROM pg_tablespace ORDER BY 1),
     ARRAY(SELECT oid FROM pg_class WHERE NOT relispopulated ORDER BY 1)
@@ -72,37 +74,47 @@ class SchemaCache:
         self._server = server
         self._reader = FingerprintReader(server)
         self._results = OrderedDict[bytes, Results]()  # by fingerprint
-        self._fingerprints = OrderedDict[bytes, bytes]()  # by a hash of a database's stamp
+        self._fingerprints = OrderedDict[str, bytes]()  # by `SchemaAnalysis.stamp_key`
+        # After a failover, the same transaction IDs can stand for other changes.
+        self._salt = secrets.token_bytes(16)
 
     async def begin_analysis(
-        self, session: SqlSession, roles: list[SchemaRole]
+        self, session: SqlSession, roles: list[SchemaRole], staged_key: str = ""
     ) -> "SchemaAnalysis":
         """`session` has a snapshot, whose schema the analysis describes.
 
         A database whose stamp has not changed since its last analysis keeps its fingerprint.
+        The caller needs no dump of the schema that has `staged_key`.
         """
         stamp = await read_schema_stamp(session)
         context = await session.fetch_rows(_CONTEXT_QUERY)
-        key = hashlib.sha256(repr((stamp.values, roles, context)).encode()).digest()
+        key = hashlib.sha256(repr((self._salt, stamp.values, roles, context)).encode()).hexdigest()
         fingerprint = self._fingerprints.get(key, b"")
-        is_proven = _IS_INCOMPLETE in self._results.get(fingerprint, {_IS_INCOMPLETE: True})
-        if is_proven:
-            fingerprint = await self._reader.read_fingerprint(session, roles)
+        results, is_proven = self._results.get(fingerprint), False
+        if key == staged_key and countOf(self._fingerprints.values(), fingerprint) <= 1:
+            results = results or {}  # No other database would use the results.
+        else:
+            if is_proven := results is None or _IS_INCOMPLETE in results:
+                fingerprint = await self._reader.read_fingerprint(session, roles)
+            _store_bounded(self._fingerprints, key, fingerprint, MAX_CACHED_FINGERPRINT_COUNT)
+            results = await self._provide_results(fingerprint)
+        analysis = SchemaAnalysis(self._server, session, roles, stamp, key, results, is_proven)
+        await analysis.read_writes()
+        return analysis
+
+    async def _provide_results(self, fingerprint: bytes) -> Results:
         results = self._results.get(fingerprint, {})
         _store_bounded(self._results, fingerprint, results, MAX_CACHED_SCHEMA_COUNT)
-        _store_bounded(self._fingerprints, key, fingerprint, MAX_CACHED_FINGERPRINT_COUNT)
         if not results:
             results[_FIRST_DUMP] = asyncio.Event()
         else:  # A drain starts several moves at once. A lock can delay the first one.
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(results[_FIRST_DUMP].wait(), MAX_DUMP_WAIT_SECONDS)
             results[_FIRST_DUMP].set()
-        analysis = SchemaAnalysis(self._server, session, roles, stamp, results, is_proven)
-        await analysis.read_writes()
-        return analysis
+        return results
 
 
-def _store_bounded(cache: OrderedDict[bytes, Any], key: bytes, value: object, count: int) -> None:
+def _store_bounded(cache: OrderedDict[Any, Any], key: Hashable, value: object, count: int) -> None:
     cache[key] = value
     cache.move_to_end(key)
     if len(cache) > count:
@@ -122,6 +134,7 @@ class SchemaAnalysis:
         session: SqlSession,
         roles: list[SchemaRole],
         stamp: SchemaStamp,
+        stamp_key: str,
         shared_results: Results,
         is_proven: bool,
     ) -> None:
@@ -130,6 +143,8 @@ class SchemaAnalysis:
         self._session = session
         self.roles = roles
         self.stamp = stamp
+        self.stamp_key = stamp_key
+        """Identifies this state of this database's schema, until the generation ends."""
         self._is_proven = is_proven
         self._shared_results = shared_results
         self._own_results: Results = {}
@@ -137,7 +152,7 @@ class SchemaAnalysis:
         self.attach_session(session)
 
     def attach_session(self, session: SqlSession) -> None:
-        """Have `fetch_schema_rows` of `session`, which is on the same database, use the cache."""
+        """Have `share_result` of `session`, which is on the same database, use the cache."""
         session.schema_results = self._results
 
     async def read_writes(self) -> None:
@@ -198,7 +213,8 @@ class SchemaAnalysis:
         """
         session, completed_results = self._session, dict(self._own_results)
         writes = await session.evaluate_queries(self._write_queries)
-        self._shared_results[_FIRST_DUMP].set()
+        if first_dump := self._shared_results.get(_FIRST_DUMP):
+            first_dump.set()
         if writes == self._initial_writes:
             self._share_results(completed_results)
         elif writes != self._checked_writes:

@@ -239,7 +239,7 @@ class Export:
         self._lock_watchdog = LockWatchdog(server, self._session)
         self._cleanup.callback(self._lock_watchdog.close)
         (await self._lock_watchdog.start()).add_done_callback(self._handle_completion)
-        schema = SchemaExport(
+        self._schema = schema = SchemaExport(
             server,
             self._context.schemas,
             database,
@@ -279,7 +279,9 @@ class Export:
         return msgspec.json.decode(results[subject], type=ImportStatus)
 
     async def _close_import(self) -> None:
-        await self._sender.add_step(CloseImport("the database", self._rounds.statistics_xid))
+        await self._sender.add_step(
+            CloseImport("the database", self._rounds.statistics_xid, self._schema.stamp_key)
+        )
         await self._sender.verify_results()
 
     async def _open_session(self, **parameters: str) -> SqlSession:

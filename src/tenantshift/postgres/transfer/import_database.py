@@ -41,6 +41,7 @@ from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.messages import (
     AlterSchema,
     BeginImport,
+    CloseImport,
     CreateDatabase,
     ImportState,
     ImportStatus,
@@ -103,6 +104,7 @@ class _ImportCheckpoint(Struct, frozen=True):
     upgrade_statements: list[str] = []  # those that have changed the schema since
     function_resets: list[str] = []  # reverse the `upgrade_statements` that alter functions
     statistics_xid: str = ""  # from `CloseImport`
+    stamp_key: str = ""  # the same
     undo_statements: list[str] | None = None  # reverse any adjustments; None for a closed import
 
 
@@ -150,8 +152,10 @@ class ImportDatabase:
             self._checkpoint = checkpoint = msgspec.msgpack.decode(data, type=_ImportCheckpoint)
             is_closed = checkpoint.undo_statements is None
             self.state = ImportState.CLOSED if is_closed else ImportState.INTERRUPTED
-        statistics_xid = self._checkpoint.statistics_xid if self._checkpoint else ""
-        return ImportStatus(self.state, statistics_xid, self._server.major_version)
+            stamp_key = checkpoint.stamp_key if is_closed and not checkpoint.is_unverified else ""
+            version = self._server.major_version
+            return ImportStatus(self.state, checkpoint.statistics_xid, version, stamp_key)
+        return ImportStatus(self.state, "", self._server.major_version)
 
     async def begin_import(self, step: BeginImport) -> None:
         """Open an earlier transfer's database, or else a copy of the predicted template."""
@@ -179,6 +183,9 @@ class ImportDatabase:
     async def confirm_schema(self, creation: CreateDatabase, has_failed_load: bool) -> bool:
         """Return False if the database had to be created now, and therefore has no rows."""
         context, step, schema = self._context, self._first_step, creation.schema
+        if schema is None:
+            await self._keep_schema()
+            return True
         self._schema = schema
         if checkpoint := self._checkpoint:
             if (checkpoint.fingerprint, checkpoint.type_digest) == (
@@ -201,6 +208,14 @@ class ImportDatabase:
             self._checkpoint = self._describe_schema(await self._compute_identity())
         await self._record_schema()
         return is_kept and not has_failed_load
+
+    async def _keep_schema(self) -> None:
+        if not (self._checkpoint and await self._avoids_former_oids()):
+            await self._drop_database()
+            raise TransferInterruptedError("the staged copy cannot be continued")
+        self.collations.check_ascii()
+        await store_former_oids(self._server, self.name, self._first_step.former_oids)
+        await self._store_checkpoint(is_closed=False)
 
     async def alter_schema(self, step: AlterSchema) -> list[bool]:
         """Call between two rounds. Return whether each of the step's tables has kept its rows."""
@@ -321,10 +336,12 @@ class ImportDatabase:
             await self.writer.read_undo_statements()
             await self._store_checkpoint(is_closed=False)
 
-    async def close_import(self, statistics_xid: str) -> None:
+    async def close_import(self, step: CloseImport) -> None:
         """Call between two rounds. The next transfer then has nothing to undo."""
         assert self._checkpoint is not None
-        self._checkpoint = replace(self._checkpoint, statistics_xid=statistics_xid)
+        self._checkpoint = replace(
+            self._checkpoint, statistics_xid=step.statistics_xid, stamp_key=step.stamp_key
+        )
         await self._store_checkpoint(is_closed=True)
         self.close_sessions()
 

@@ -207,7 +207,7 @@ class Import:
                 case messages.OpenImport():
                     return msgspec.json.encode(await database.claim_import()).decode()
                 case messages.CloseImport():
-                    await database.close_import(step.statistics_xid)
+                    await database.close_import(step)
                 case messages.BeginImport():
                     await database.begin_import(step)
                     self._attach_sessions()

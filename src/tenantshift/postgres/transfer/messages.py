@@ -33,6 +33,7 @@ class ImportStatus(Struct, frozen=True):
     state: ImportState
     statistics_xid: str  # from `CloseImport`
     major_version: int  # of the target
+    stamp_key: str = ""  # from `CloseImport`, unless another transfer has followed it
 
 
 class BaseStep(Struct, frozen=True, tag=True):
@@ -52,6 +53,7 @@ class CloseImport(BaseStep, frozen=True):
     """Ends a transfer after a round. The target then holds no session for the import."""
 
     statistics_xid: str  # The target has the statistics of all earlier transactions of the source.
+    stamp_key: str  # identifies the source's schema that the import has
 
 
 class BeginImport(BaseStep, frozen=True):
@@ -75,7 +77,7 @@ class CreateDatabase(BaseStep, frozen=True):
     The target keeps those steps, and runs them now if it had no correct prediction.
     """
 
-    schema: SchemaDefinition
+    schema: SchemaDefinition | None  # None if it still has the `stamp_key` of `ImportStatus`
     missing_values: MissingValues = {}  # for a database that an earlier transfer has left
 
 

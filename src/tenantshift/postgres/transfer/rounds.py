@@ -134,7 +134,9 @@ class RoundCopier:
     ) -> None:
         """With `is_only_round`, omit what the transfer that cuts over would have to repeat."""
         self._settings, self._target_version, state = settings, status.major_version, status.state
-        self._schema.start_copy(await self._begin_schema_round(), footprint, original_name)
+        self._schema.start_copy(
+            await self._begin_schema_round(), footprint, original_name, status.stamp_key
+        )
         catalogs = await self._read_catalogs(is_only_round and state is ImportState.NEW)
         self._accept_catalogs(catalogs)
         if self.stream and self.stream.is_started:

@@ -72,8 +72,20 @@ class SchemaExport:
         """The last result of `find_change`, until `accept_change`."""
         self._check_lock = asyncio.Lock()
 
-    def start_copy(self, snapshot: str, footprint: Footprint, original_name: str | None) -> None:
-        """`snapshot` must stay open until the sender has taken a step other than a `CopyIn`."""
+    @property
+    def stamp_key(self) -> str:
+        """Identifies the last accepted schema."""
+        assert self._analysis is not None
+        return self._analysis.stamp_key
+
+    def start_copy(
+        self, snapshot: str, footprint: Footprint, original_name: str | None, staged_key: str
+    ) -> None:
+        """`snapshot` must stay open until the sender has taken a step other than a `CopyIn`.
+
+        `staged_key` is the `stamp_key` of the schema that the target has, if that is known.
+        """
+        self._staged_key = staged_key
         self._analyzing = asyncio.create_task(self._begin_analysis(snapshot))
         beginning = self._sender.queue_pending_step(
             self._describe_database(footprint, original_name)
@@ -84,7 +96,7 @@ class SchemaExport:
     async def _begin_analysis(self, snapshot: str) -> SchemaAnalysis:
         await self._session.execute(BEGIN_SNAPSHOT, f"SET TRANSACTION SNAPSHOT '{snapshot}'")
         roles = await read_schema_roles(self._server, self._database)
-        return await self._cache.begin_analysis(self._session, roles)
+        return await self._cache.begin_analysis(self._session, roles, self._staged_key)
 
     async def read_tables(self, session: SqlSession) -> dict[str, SqlTable]:
         """Return the tables without their sizes. `session` has the snapshot of the schema."""
@@ -100,6 +112,9 @@ class SchemaExport:
         await refuse_unsupported_objects(server, session)
         self._roles = await read_database_roles(server, self._database)
         self._requirements = await self._read_requirements()
+        inventory_hash = b""
+        if self.stamp_key != self._staged_key:
+            inventory_hash = hash_inventory(await analysis.read_inventory(), self._properties)
         return BeginImport(
             "the database",
             self._properties,
@@ -107,7 +122,7 @@ class SchemaExport:
             self._roles,
             [role.name for role in analysis.roles],
             self._requirements.tablespaces,
-            hash_inventory(await analysis.read_inventory(), self._properties),
+            inventory_hash,
             footprint,
             original_name,
             await list_former_oids(server, session, self._database),
@@ -125,12 +140,14 @@ class SchemaExport:
     async def _dump_schema(self, snapshot: str, beginning: Awaitable[object]) -> CreateDatabase:
         await beginning
         analysis = await self._analyzing
-        schema = await analysis.read_definition(snapshot, self._properties)
-        missing_values = await read_missing_values(self._session)
+        step = CreateDatabase("the database", None)
+        if self.stamp_key != self._staged_key:
+            schema = await analysis.read_definition(snapshot, self._properties)
+            step = CreateDatabase(step.subject, schema, await read_missing_values(self._session))
         await self._session.execute("COMMIT")
         await analysis.check_unchanged()
         await reach_task_failpoint("postgres.after_schema_dump")
-        return CreateDatabase("the database", schema, missing_values)
+        return step
 
     async def describe_change(self, snapshot: str) -> AlterSchema:
         """Return a step without `table_names`. `accept_change` must confirm it.
