@@ -167,7 +167,7 @@ def test_copy_starts_over_if_no_patch_is_right(servers, versions, migration):
 
 @pytest.mark.parametrize("constant", ["'{item}'::regclass[]", "'(item,)'::bookmark"])
 def test_constant_keeps_naming_a_table_that_a_migration_alters(servers, versions, constant):
-    view = f"CREATE VIEW audited AS SELECT {constant} AS value;"
+    view = f"CREATE VIEW watched AS SELECT {constant} AS value;"
     pair = DatabasePair(servers, parse_case(CASE.replace("-- check", f"{view}\n-- check")))
     with suspend_move(servers, pair, "stream"):
         pair.write_to_both("ALTER TABLE item ADD rank int")
