@@ -69,7 +69,8 @@ It does so for the whole site at ten points of the steps above. With the call of
 
 The fault harness has the same disks (`--fault power_loss`), and aims faults at five steps of a real campaign (`--staging-step`). With 12 tenants on four servers of three instances,
 a power loss of the whole target in each step lost none of 76,188 writes, and neither did a kill of its leading agent or of a standby in each step, with 77,977.
-Its first run found that no tenant could leave a rebuilt server, because a position overflowed 64 bits.
+Empty and old disks of the primary and of the catalog, while it copied or synced, lost none of 105,776.
+The first run found that no tenant could leave a rebuilt server, because a position overflowed 64 bits.
 
 ## Measurements
 
