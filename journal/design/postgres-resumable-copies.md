@@ -40,6 +40,10 @@ prepared import while its source hands off.
 An interrupted round may have stored rows without the entries of their expression indexes, so those indexes are rebuilt. So
 are the indexes whose functions are not provably pure, after any resumption: the source may have changed a table that they read.
 
+That rule was incomplete, and two moves succeeded with a stale index. A function that is provably pure can call one that a
+migration has replaced, so a patched import rebuilds those indexes too. And within one transfer, no round noticed a `REINDEX` after
+a change to a table that the function reads. Each round now compares the files of the indexes with tenant functions.
+
 ## Who hashes
 
 The first version hashed each row in the agents, as the first copy does. A drain of six staged tenants of 600 tables and 107,000

@@ -1,5 +1,7 @@
 """A staged copy holds nothing, and is current at its cutover."""
 
+import pytest
+
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import (
     assert_nothing_leaked,
@@ -18,6 +20,10 @@ CREATE FUNCTION scale_id(int) RETURNS int LANGUAGE plpgsql IMMUTABLE
     AS $$ BEGIN RETURN $1 * (SELECT factor FROM public.rate); END $$;
 CREATE TABLE scaled AS SELECT generate_series(1, 100) AS id;
 CREATE INDEX ON scaled (scale_id(id));
+CREATE FUNCTION fold_case(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT upper($1)';
+CREATE FUNCTION fold(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT public.fold_case($1)';
+CREATE TABLE word AS SELECT 'Word' || generate_series(1, 100) AS text;
+CREATE INDEX ON word (fold(text));
 ANALYZE
 """
 # The first three change only the stored form of a value.
@@ -33,10 +39,16 @@ ANALYZE item;
 ALTER DATABASE "{tenant}" SET work_mem = '5MB';
 REVOKE TEMPORARY ON DATABASE "{tenant}" FROM PUBLIC
 """
+MIGRATION = """
+CREATE OR REPLACE FUNCTION fold_case(text) RETURNS text LANGUAGE sql IMMUTABLE
+    AS 'SELECT lower($1)';
+REINDEX TABLE word
+"""
 CONTENTS_QUERY = """
 SELECT (SELECT md5(string_agg(item::text, '' ORDER BY id)) FROM item),
     (SELECT last_value FROM item_id_seq),
     (SELECT null_frac FROM pg_stats WHERE (tablename, attname) = ('item', 'price')),
+    (SELECT count(*) FROM word WHERE fold(text) = 'word5'),
     (SELECT id FROM scaled WHERE scale_id(id) = 100),
     current_setting('work_mem'), has_database_privilege('public', current_database(), 'TEMP')
 """
@@ -52,7 +64,8 @@ def read_contents(cluster, server, tenant):
         return connection.execute(CONTENTS_QUERY).fetchone()
 
 
-def test_cutover_has_every_change_since_staging(create_cluster):
+@pytest.mark.parametrize("migration", ["", MIGRATION], ids=["same_schema", "replaced_function"])
+def test_cutover_has_every_change_since_staging(create_cluster, migration):
     cluster = create_postgres_cluster(create_cluster, app_server_count=0, orchestrator_count=1)
     tenant, _ = cluster.create_tenants("db-0", count=2, file_count=0)
     with connect_to_tenant(cluster, tenant) as connection:
@@ -69,7 +82,7 @@ def test_cutover_has_every_change_since_staging(create_cluster):
         )
         xid = fetch_value(target, "SELECT pg_current_xact_id()::xid")
         with connect_to_tenant(cluster, tenant) as connection:
-            connection.execute(CHANGES.replace("{tenant}", tenant))
+            connection.execute(CHANGES.replace("{tenant}", tenant) + ";" + migration)
         expected = read_contents(cluster, "db-0", tenant)
     drain.assert_ends_in("succeeded")
 

@@ -138,6 +138,11 @@ class ImportDatabase:
     def is_open(self) -> bool:
         return bool(self.sessions)
 
+    @property
+    def is_patched(self) -> bool:
+        """Whether a patch has altered the schema since the last complete round."""
+        return bool(self._checkpoint and self._checkpoint.is_unverified)
+
     def close_sessions(self, kept_count: int = 0) -> None:
         self._context.loading_copies.discard(self._copy)
         while len(self.sessions) > kept_count:
@@ -231,8 +236,7 @@ class ImportDatabase:
 
     async def handle_failure(self, error: RefusedError) -> RefusedError:
         """A wrong patch can cause any error, so the next transfer then creates a new database."""
-        is_patched = self._checkpoint and self._checkpoint.is_unverified
-        if not is_patched or isinstance(error, TransferInterruptedError):
+        if not self.is_patched or isinstance(error, TransferInterruptedError):
             return error
         logger.warning("import_patch_failed", copy=str(self._copy), error=str(error))
         with contextlib.suppress(TenantshiftError):  # The next transfer would come here again.

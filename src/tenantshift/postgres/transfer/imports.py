@@ -260,7 +260,8 @@ class Import:
                 digest = await writer.hash_table_on_server(session, table)
                 check_result(step.subject, digest, step.expected_digest)
             case messages.RebuildIndexes():
-                await writer.rebuild_indexes([table])
+                if self._database.is_patched or not step.needs_patch:
+                    await writer.rebuild_indexes([table])
             case messages.ScanRows():
                 await self._comparer.scan_rows(session, step)
             case messages.CompareRows():

@@ -102,6 +102,7 @@ SELECT ARRAY(
         WHERE cfgname = split_part(
             coalesce(%s::text, current_setting('default_text_search_config')), '.', -1))))
 """
+_FILES_QUERY = "SELECT oid::int8, relfilenode::int8 FROM pg_class WHERE oid = ANY(%s::oid[])"
 _SCAN_COUNTS_QUERY = "SELECT id::int8, pg_stat_get_xact_numscans(id) FROM unnest(%s::oid[]) id"
 _PLANNER_SETTINGS = {
     **dict.fromkeys(("enable_indexscan", "enable_bitmapscan", "enable_tidscan"), "on"),
@@ -150,15 +151,37 @@ class IndexCheck:
         self._checked_oids: set[int] = set()
         self._proven_oids: set[int] = set()
         """Every session computes the same entries for these, until a function is replaced."""
+        self._file_nodes: dict[int, int] = {}  # by index, as of the latest snapshot
         self._stop_words: list[str] = []
         self.table_names: set[str] = set()
 
     def list_changed_tables(self, earlier: "IndexCheck") -> set[str]:
-        """Return the tables with an index that `earlier` did not have."""
-        known_oids = {index.oid for indexes in earlier._indexes.values() for index in indexes}
+        """Return the tables with an index that `earlier` did not have, or had in another file."""
+        return self._list_tables_with_other_files(earlier._file_nodes)
+
+    async def find_reindexed_tables(self) -> set[str]:
+        """Return the tables with an index that was built again since the previous snapshot.
+
+        Its functions may now return other values for rows that have not changed.
+        """
+        earlier_nodes = self._file_nodes
+        await self._read_file_nodes()
+        return self._list_tables_with_other_files(earlier_nodes)
+
+    async def _read_file_nodes(self) -> None:
+        if oids := [index.oid for indexes in self._indexes.values() for index in indexes]:
+            self._file_nodes = dict(await self._session.fetch_rows(_FILES_QUERY, oids))
+
+    def _list_tables_with_other_files(self, nodes: dict[int, int]) -> set[str]:
         return {
-            n for n, items in self._indexes.items() if any(i.oid not in known_oids for i in items)
+            name
+            for name, indexes in self._indexes.items()
+            if any(nodes.get(index.oid) != self._file_nodes.get(index.oid) for index in indexes)
         }
+
+    def list_tables(self) -> set[str]:
+        """Return the tables with an index that a change to a function can affect."""
+        return set(self._indexes)
 
     def list_unproven_tables(self) -> set[str]:
         """Return the tables whose index entries can depend on settings or on other tables."""
@@ -185,6 +208,7 @@ class IndexCheck:
             if not is_accepted(f"index:{index.name}", accepted):
                 self._checked_oids.add(index.oid)
                 self.table_names.add(index.table)
+        await self._read_file_nodes()
         configuration = self._owner_settings.statement_values.get("default_text_search_config")
         self._stop_words = await session.fetch_value(_STOP_WORDS_QUERY, configuration)
 

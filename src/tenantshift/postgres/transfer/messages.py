@@ -148,6 +148,8 @@ class ListFilledTables(BaseStep, frozen=True):
 class RebuildIndexes(TableStep, frozen=True):
     """Has the end of the round compute the entries of the table's expression indexes again."""
 
+    needs_patch: bool = False  # whether to do so only if this round has patched the schema
+
 
 class ScanRows(TableStep, frozen=True):
     """Hashes each row with `seed`, for `CompareRows`."""

@@ -5,7 +5,7 @@ rows that the source lacks, and names those that it lacks itself. Each repair is
 """
 
 import secrets
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from contextlib import closing
 from functools import partial
 
@@ -18,7 +18,6 @@ from tenantshift.postgres.transfer.messages import (
     CompareRows,
     FinishTable,
     ListFilledTables,
-    RebuildIndexes,
     ScanRows,
     VerifyTable,
 )
@@ -55,13 +54,8 @@ class TableReconciler:
         self._sender = sender
         self._rows = rows
 
-    async def reconcile_tables(
-        self, tables: Sequence[SqlTable], reindexed_names: Collection[str] = ()
-    ) -> set[str]:
-        """Return the names of the tables that were copied whole. Their sizes must be current.
-
-        The target builds the expression indexes of `reindexed_names` again.
-        """
+    async def reconcile_tables(self, tables: Sequence[SqlTable]) -> set[str]:
+        """Return the names of the tables that were copied whole. Their sizes must be current."""
         different, filled_names = await self._find_different_tables(tables)
         compared = [
             t
@@ -73,9 +67,6 @@ class TableReconciler:
         results = await self._sender.verify_results() if compared else {}
         replaced = [table for table in different if table.name not in digests]
         await self._rows.replace_tables(replaced)
-        for table in tables:
-            if table.name in reindexed_names:
-                await self._sender.add_step(RebuildIndexes(table.name, table))
         for table in compared:
             if not await self._repair_table(table, results[table.name], digests[table.name]):
                 await self._rows.replace_tables([table])

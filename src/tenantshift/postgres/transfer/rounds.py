@@ -39,6 +39,7 @@ from tenantshift.postgres.transfer.messages import (
     FinishRound,
     ImportState,
     ImportStatus,
+    RebuildIndexes,
 )
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.reconciliation import TableReconciler
@@ -145,8 +146,9 @@ class RoundCopier:
         if state is ImportState.NEW:
             await self._rows.fill_tables(tables)
         else:
-            unproven_names = catalogs.index_check.list_unproven_tables()
-            names = await self._reconciler.reconcile_tables(tables, unproven_names)
+            names = await self._reconciler.reconcile_tables(tables)
+            await self._rebuild_indexes(catalogs.index_check.list_unproven_tables())
+            await self._rebuild_indexes(catalogs.index_check.list_tables(), needs_patch=True)
             await self._sequences.request_target_states()
             if state is ImportState.CLOSED:
                 oids = await find_analyzed_tables(self._session, status.statistics_xid)
@@ -229,7 +231,9 @@ class RoundCopier:
         stale_names = self._add_routed_siblings(self._reader.stale_names & self._tables.keys())
         replaced = await self._measure_tables(replaced_names - omitted_names - stale_names)
         await self._renew_tables(replaced)
-        await self._row_checks.check_whole_tables(replaced_names)
+        reindexed_names = await self._index_check.find_reindexed_tables()
+        await self._rebuild_indexes(reindexed_names)
+        await self._row_checks.check_whole_tables(replaced_names | reindexed_names)
         self.recopied_keyless_tables = [
             t.name for t in replaced if not t.key and t.size.size_bytes > MAX_UNTRACKED_BYTES
         ]
@@ -241,8 +245,11 @@ class RoundCopier:
         names = {table.name for table in compared}
         await self._rows.replace_tables([table for table in tables if table.name not in names])
         if compared:
-            unproven_names = self._index_check.list_unproven_tables()
-            await self._reconciler.reconcile_tables(compared, unproven_names)
+            await self._reconciler.reconcile_tables(compared)
+
+    async def _rebuild_indexes(self, names: Set[str], needs_patch: bool = False) -> None:
+        for name in sorted(names):
+            await self._sender.add_step(RebuildIndexes(name, self._tables[name], needs_patch))
 
     async def _follow_schema_change(self) -> None:
         """Run a round that alters the target's schema. See journal/design/following-ddl.md."""
@@ -256,9 +263,8 @@ class RoundCopier:
         self._sender.expect_result(step.subject, None)
         await self._sender.flush()
         await self._measure_tables(self._tables)
-        self._row_checks.add_check(
-            catalogs.index_check, catalogs.index_check.list_changed_tables(earlier_check)
-        )
+        reindexed_names = catalogs.index_check.list_changed_tables(earlier_check)
+        self._row_checks.add_check(catalogs.index_check, reindexed_names)
         plan = await self._plan_upgrade()
         kept_flags = (await self._sender.verify_results())[step.subject]
         emptied_names = {n for n, flag in zip(self._tables, kept_flags, strict=True) if flag == "0"}
@@ -273,6 +279,7 @@ class RoundCopier:
                 names.add(table.name)
         tables = await self._measure_tables(names)
         filled_names = await self._reconciler.reconcile_tables(tables) | emptied_names
+        await self._rebuild_indexes(reindexed_names)
         await self._complete_tables(catalogs, [t for t in tables if t.name in filled_names], names)
         await self._finish_round()
         await self._check_upgrade(plan)
