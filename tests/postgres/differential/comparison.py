@@ -165,8 +165,11 @@ class DifferentialFleet:
                 )
         finally:
             self._cluster.run_json("uncordon", SOURCE)
-        if not self._send_request("GET", path)["staged_move_count"]:
-            results[0].differences.append("the drain has staged no copy")
+        moves = self._cluster.create_admin_client().list_items("/v1/moves", include_finished="true")
+        staged = {m["tenant"] for m in moves for item in m["timeline"] if item["event"] == "staged"}
+        for result in results:
+            if result.is_moved and f"seed{result.seed}" not in staged:
+                result.differences.append("the drain has not staged the copy")
         return results
 
     def _list_databases(self, server):

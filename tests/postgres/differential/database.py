@@ -23,7 +23,7 @@ SELECT relname, relkind, attname, format_type(atttypid, atttypmod), attnotnull,
     (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
      WHERE (adrelid, adnum) = (attrelid, attnum) AND attname ~ '^(added_|amount$)'),
     rank() OVER (PARTITION BY c.oid ORDER BY attnum), c.reloptions, relreplident,
-    obj_description(c.oid, 'pg_class'), has_table_privilege('pg_monitor', c.oid, 'SELECT')
+    obj_description(c.oid, 'pg_class'), concat(relacl) ~ 'pg_monitor'
 FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
 WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'p', 'v', 'm');
 SELECT indexrelid::regclass, indrelid::regclass, indisunique, indisvalid FROM pg_index
