@@ -175,9 +175,10 @@ def test_next_agent_reverts_a_rename_without_a_handoff(cluster):
     with cluster.pause_operation_at(step, "move", tenant, "--to=db-1") as move:
         for index in range(2):
             cluster.get_process(f"db-0-{index}").kill()
+    next_freeze = cluster.arm_failpoint("server.before_freeze", "suspend")
     cluster.start()
 
-    move.assert_ends_in("failed")
-    assert_source_serves(cluster, tenant)
-    cluster.run_json("move", tenant, "--to=db-1")
+    with next_freeze.keep_suspended():
+        assert_source_serves(cluster, tenant)
+    move.assert_ends_in("succeeded")
     cluster.assert_converged()

@@ -186,4 +186,4 @@ def test_campaign_moves_every_difficult_tenant_without_an_error(create_cluster):
         name = workload_names.get(move["tenant"], "change feed")
         print(name, *(move[key] for key in ("phase", "finished_at", "write_pause_ms", "error")))
     assert cluster.count_tenants_by_server().get("db-0", 0) == 0
-    assert_nothing_leaked(cluster)
+    assert_nothing_leaked(cluster, feed_slots=[feed.name])

@@ -114,7 +114,7 @@ def list_databases(cluster, server):
         )
 
 
-def assert_nothing_leaked(cluster):
+def assert_nothing_leaked(cluster, feed_slots=()):
     """Each server has exactly its tenants' databases and standbys' slots. Templates expire."""
     cluster.assert_converged()
     tenants = cluster.get_tenants().values()
@@ -125,7 +125,7 @@ def assert_nothing_leaked(cluster):
         with connect_to_server(cluster, server) as connection:
             query = "SELECT ARRAY(SELECT slot_name::text FROM pg_replication_slots)"
             standby_slots = {name.replace("-", "_") for name in get_sql_ports(cluster, server)}
-            assert set(fetch_value(connection, query)) <= standby_slots
+            assert set(fetch_value(connection, query)) <= {*standby_slots, *feed_slots}
 
 
 def wait_for_problem(cluster, pattern):
