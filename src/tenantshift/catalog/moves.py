@@ -82,6 +82,9 @@ def _get_totals_key(move: MoveRecord) -> Key[MoveTotals]:
     return MOVE_TOTALS[f"{move.operation_id}/{move.source}"]
 
 
+HOLD_EVENT = "cutover_awaited"
+
+
 class MoveTransitions:
     """Changes one open move within a transaction. `move` is always its latest record."""
 
@@ -105,6 +108,12 @@ class MoveTransitions:
         """The source has restarted on its only disk, and the target could not vouch for it."""
         if self.move.phase is MovePhase.COPYING and not self.move.is_source_suspect:
             self._save(replace(self.move, is_source_suspect=True), "source_restarted", "")
+
+    def begin_hold(self) -> None:
+        """The suspect source's target has answered with a prepared import, so it can cut over."""
+        self.suspect_source()
+        if self.move.phase is MovePhase.COPYING:
+            self._save(self.move, HOLD_EVENT, "")
 
     def record_staging(self, run_number: int, blocker: str) -> None:
         """Both servers have ended the run, so their slots are free. The files stay reserved."""

@@ -496,3 +496,12 @@ async def test_restored_copy_of_a_reused_name_survives_a_catalog_loss(region, ro
     await recover_empty_catalog(region)
     assert get_roles(region, server) == {epoch: role}
     await wait_for_problems(region, ("kept_copy", "t0"))
+
+
+@simulate
+async def test_target_that_returns_late_gets_the_whole_time_for_a_cutover(region):
+    move = await region.kill_during_move("server.after_import_prepared", "db-0", "db-1")
+    region.start("db-0")
+    await asyncio.sleep(5)
+    region.start("db-1")
+    await region.wait_for_move(move, "succeeded")

@@ -8,7 +8,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from tenantshift.catalog.keys import PLACEMENTS, SERVERS, TENANT_INDEX
-from tenantshift.catalog.moves import MoveTransitions
+from tenantshift.catalog.moves import HOLD_EVENT, MoveTransitions
 from tenantshift.catalog.records import MoveRecord, ServerRecord
 from tenantshift.catalog.rollbacks import UNCONFIRMED_BOOT_ID, report_rollback, request_repair
 from tenantshift.catalog.servers import build_unknown_server_error, get_server_keys
@@ -184,7 +184,7 @@ def _is_revoked_by_agent(core: OrchestratorCore, move: MoveRecord, request: Chec
 
 async def _limit_hold(core: OrchestratorCore, move: MoveRecord) -> None:
     """Cancel `move` if it does not advance, as when it is paused or its servers are partitioned."""
-    if not move.is_source_suspect:
-        await advance_move(core, move, "suspect_source", MoveTransitions.suspect_source)
+    if move.events[-1].name != HOLD_EVENT:  # The time for which the target was down does not count.
+        await advance_move(core, move, "begin_hold", MoveTransitions.begin_hold)
     elif abs(core.environment.get_wall_time() - move.events[-1].time) > CUTOVER_TIMEOUT_SECONDS:
         await cancel_move(core, move, "the source restarted during the cutover")
