@@ -29,7 +29,8 @@ AGENT_TIMEOUT_SECONDS = 0.6
 DIRECT_RENEWAL_AGE_SECONDS = 1.25
 """When the agents have renewed nothing for this long, the gateway commits by itself."""
 DIRECT_RENEWAL_INTERVAL_SECONDS = 0.25
-LOGIN_CHECK_INTERVAL_SECONDS = 30.0
+LOGIN_CHECK_INTERVAL_SECONDS = 300.0
+"""Each check is a TLS and SCRAM login on the event loop, and a gateway can follow 1,000 servers."""
 LOGIN_RETRY_SECONDS = 3.0
 MIN_REJECTION_COUNT = 2
 """Rejected logins in a row that are a problem. An agent sets the password after a first commit."""

@@ -78,16 +78,22 @@ def test_idle_sessions_give_up_their_backends(start_proxy, limit_name):
     assert rows == [(f"{index + 1}MB", 2) for index in range(5)]
 
 
-def test_client_in_a_burst_keeps_its_backend_for_one_turn(start_proxy, executor, monkeypatch):
-    for module in (pools, session):
-        monkeypatch.setattr(module, "BURST_GAP_SECONDS", 3600)
-    monkeypatch.setattr(pools, "MAX_TURN_SECONDS", 3600)
+def queue_behind_transaction(start_proxy, executor):
+    """Returns the client that has the only backend, and the future of another's query."""
     proxy = start_proxy(pool_size=1)
     tenant = proxy.create_tenant()
     first, second = proxy.connect(tenant), proxy.connect(tenant)
     first.execute("BEGIN")
     queued = executor.submit(fetch_value, second, "SELECT 1")
     proxy.wait_for_statistic("queued_client_counts", {"db-0": 1})
+    return first, queued
+
+
+def test_client_in_a_burst_keeps_its_backend_for_one_turn(start_proxy, executor, monkeypatch):
+    for module in (pools, session):
+        monkeypatch.setattr(module, "BURST_GAP_SECONDS", 3600)
+    monkeypatch.setattr(pools, "MAX_TURN_SECONDS", 3600)
+    first, queued = queue_behind_transaction(start_proxy, executor)
     for statement in ("COMMIT", "SELECT", "SELECT"):
         first.execute(statement)
     assert not queued.done()
@@ -99,12 +105,7 @@ def test_client_in_a_burst_keeps_its_backend_for_one_turn(start_proxy, executor,
 def test_backend_of_an_ended_burst_goes_to_the_queue(start_proxy, executor, monkeypatch):
     monkeypatch.setattr(session, "BURST_GAP_SECONDS", 3600)
     monkeypatch.setattr(pools, "MAX_TURN_SECONDS", 3600)
-    proxy = start_proxy(pool_size=1)
-    tenant = proxy.create_tenant()
-    first, second = proxy.connect(tenant), proxy.connect(tenant)
-    first.execute("BEGIN")
-    queued = executor.submit(fetch_value, second, "SELECT 1")
-    proxy.wait_for_statistic("queued_client_counts", {"db-0": 1})
+    first, queued = queue_behind_transaction(start_proxy, executor)
     first.execute("COMMIT")
     assert queued.result(timeout=60) == 1
 
