@@ -17,10 +17,16 @@ from tests.postgres.support.connections import (
     execute_with_timeout,
     fetch_value,
     get_password,
+    promote_standby,
     wait_for_problem,
 )
 from tests.postgres.support.gateways import GATEWAY, pause_processes
-from tests.postgres.support.replicated_server import COUNT_QUERY, create_tenant, get_instances
+from tests.postgres.support.replicated_server import (
+    COUNT_QUERY,
+    create_server,
+    create_tenant,
+    get_instances,
+)
 
 MAX_LAG_SECONDS = 3
 INSERT = "INSERT INTO note DEFAULT VALUES"
@@ -130,3 +136,16 @@ def test_gateway_that_missed_a_handoff_returns_no_row_of_the_retired_copy(
             move = cleanup.enter_context(handoff)
         assert execute_with_timeout(reader, COUNT_QUERY, 60) is None
     move.assert_ends_in("succeeded")
+
+
+def test_reader_follows_a_failover_to_a_standby_of_the_new_primary(create_cluster):
+    cluster = create_server(create_cluster)
+    tenant = create_tenant(cluster)
+    cluster.run_json("tenant", "pool-mode", tenant, "transaction")
+    primary = get_instances(cluster)[0]
+    with connect_reader(cluster, tenant) as reader:
+        primary.kill()
+        promote_standby(cluster, primary)
+        with connect_to_tenant(cluster, tenant) as writer:
+            writer.execute(INSERT)
+        wait_until(lambda: reader.execute(STATE_QUERY).fetchone() == (True, 1), "it has followed")
