@@ -78,3 +78,36 @@ sessions. A noisier VM gave 75-108 ms against 82-102 ms, and before the change o
 
 Not tried: copying from a standby, which cannot hold the temporary objects that confine a tenant's
 code; reading sequences in a session of their own, which could save about 10 ms.
+
+## One table with most of the rows
+
+`large_tenant --largest-share 0.85` puts 26 million of 31 million rows into one table. These are the costs of one row in
+PostgreSQL 15, in microseconds of CPU time, from single statements on 500,000 rows of a busy machine:
+
+| `COPY TO` | Agent, each side | `COPY FROM` | Three indexes | Hash on a server | Read in ranges |
+|---|---|---|---|---|---|
+| 0.9-1.2 | About 1 | 1.75 | 2.4 | 1.4 | 1.7 |
+
+A move reads, loads and indexes each row once, and hashes it twice on each server if its table changes. That is about 12 µs, or 23 s
+for 10 GB on 16 cores. But the read, both agents' hashing, each index build and the second round's comparison each ran in one process.
+
+| Step | Design | Lesson |
+|---|---|---|
+| Hashing | The servers hash `record_send` of each row, in a `UNION ALL` of page ranges that `Parallel Append` distributes. | The confined query's `set_config` made it unsafe for workers, so binary tables omit it. Version 15 has no parallel scan of a `ctid` range. |
+| Reading | Workers concatenate the records of a range, and NumPy removes the type OIDs to get the format of `COPY`. | `OFFSET 0` excludes workers, because its cast is not yet a constant when the planner decides; `OFFSET '0'::int8` does not. A lateral function call cost 2.4 µs a row. |
+| Index builds | Parallel workers, on a target without traffic | The default of 8 workers is shared. A statement that starts without one never gets one, so the builds divide them, and the hash runs as many statements. |
+
+Worker processes in the agent were not built: an import accepts no new connection, and each would need its own confinement.
+
+| 16 quiet cores, tmpfs, one run each | GB | Seconds | CPU seconds | Longest write |
+|---|---|---|---|---|
+| pgcopydb 0.10, 8 jobs, with `--split-tables-larger-than` | 10 | 78.8 | 427 | |
+| All three changes | 10 | 134.1 | 720 | 100 ms |
+| The same | 5 | 41.0 | 303 | 95 ms |
+| Also workers shared between the builds, and ranges converted outside the chain of queries | 5 | 41.2 | 325 | 74 ms |
+
+We had guessed that the lack of workers explained the first run, but sharing them gained nothing at 5 GB.
+`--trace` shows the phases at that size: the load takes 22 s, the indexes and the first hash 11 s, and the second round 8 s.
+During the load, the source's leader is busy 75% of the time, in which it alternates between waiting for its workers and sending their
+result. The target uses three of its eight sessions, a third of that in waits for the table's extension lock. A second reading
+session on the source is the next step.
