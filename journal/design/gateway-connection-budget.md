@@ -51,6 +51,12 @@ A backend serves its own queue for its first 0.1 s, because a replacement costs 
 
 Idle sessions are found by comparing each backend's count of batches between scans, so a query pays nothing for that.
 
+## More active tenants than connections
+
+A backend serves one database, so the budget keeps the server safe but cannot make this case cheap. On 4-core VMs, 1,000 active tenants sent 200 Zipf-distributed requests a second against a budget
+of 225. No request failed, but about every second one needed a new backend. The gateway used 70% of a core, and the logins with TLS and SCRAM saturated the primary.
+Evicting by frequency instead of recency should lower that share; it was not tried.
+
 ## Wrong guesses
 
 - A gateway that no running gateway listed first counted as removed. But the others do not list a new one until they restart, so a new gateway that was then
