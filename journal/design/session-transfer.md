@@ -30,6 +30,9 @@ The patterns also match in strings, which covers function bodies and templates. 
 - That the data plane's tests covered a move. All passed, while no session survived a real one: the move's own temporary function has an `EXECUTE`.
   Other sessions' temporary functions are now skipped, and a client's `CREATE FUNCTION` is scanned when it is sent.
   A test that expected a disconnection had kept passing for that reason.
+- That `pg_settings` and the text cover all settings. A tester, a model, found two losses. A library's setting becomes a hidden placeholder on a backend that has not
+  loaded the library, and was lost at the second move. And a default that was added to the database after the login took effect at a move. Each carried name is now read by name,
+  and so is each default's name at the login, at the probe and on the new backend.
 
 The code is scanned before the pause. In the pause, one session for all compares the count and the `xmin` sum of the catalogs' rows.
 

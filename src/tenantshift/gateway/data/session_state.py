@@ -8,6 +8,7 @@ from collections import defaultdict
 
 from tenantshift.gateway.data.backend import Backend
 from tenantshift.gateway.data.database_code import DatabaseCode
+from tenantshift.gateway.data.errors import BackendError, FatalError, SqlState
 from tenantshift.gateway.data.hidden_state import RequestScanner
 from tenantshift.gateway.data.messages import (
     OWN_STATEMENT,
@@ -22,12 +23,22 @@ from tenantshift.gateway.interface import get_boot_time
 TRANSIENT_OBJECT_SECONDS = 10.0
 """A cursor or temporary object that lasts longer counts as permanent, and holds no cutover."""
 
-# It precedes the probe's own `SET LOCAL search_path`. The defaults of a role or database are read
-# too, because a new backend would get their current values.
-_SETTINGS_STATEMENT = build_own_statement(b"""
-SELECT source, name, pg_catalog.current_setting(name) FROM pg_catalog.pg_show_all_settings()
-WHERE source OPERATOR(pg_catalog.=) ANY ('{session,database user,user,database,global}')
-""")
+# It precedes the probe's own `SET LOCAL search_path`. $1 has the names of the role's and database's
+# defaults, because a new backend would get their current values.
+_SETTINGS_QUERY = b"""
+SELECT CASE WHEN pg_catalog.texteq(source, 'session') THEN source ELSE 'default' END,
+    pg_catalog.lower(name), pg_catalog.current_setting(name)
+FROM pg_catalog.pg_show_all_settings()
+WHERE pg_catalog.texteq(source, 'session')
+    OR pg_catalog.lower(name) OPERATOR(pg_catalog.=) ANY (pg_catalog.string_to_array($1, ' '))
+"""
+_DEFAULT_NAMES_QUERY = b"""
+SELECT 'default name', lower(split_part(item, '=', 1)), ''
+FROM pg_db_role_setting, unnest(setconfig) item
+WHERE setdatabase IN (0, (pg_get_object_address('database', ARRAY[current_database()], '{}')).objid)
+    AND setrole IN (0, to_regrole(quote_ident(session_user)))
+    AND NOT starts_with(item, 'tenantshift.')
+"""
 _STATEMENTS_QUERY = b"""
 SELECT 'names', '', string_agg(encode(textsend(name), 'hex'), ' ') FROM pg_prepared_statements
 WHERE name <> '%s'
@@ -36,6 +47,7 @@ UNION ALL SELECT 'prepared', name, array_to_string(parameter_types::oid[], ' ') 
 FROM pg_prepared_statements WHERE from_sql
 """ % (OWN_STATEMENT, MAX_STATEMENT_BYTES // 4)
 _STATE_QUERY = b"""%s
+UNION ALL %s
 UNION ALL SELECT 'custom', name, value
 FROM unnest(string_to_array($1, ' ')) name, current_setting(name, true) value
 WHERE value IS NOT NULL
@@ -48,7 +60,7 @@ FROM pg_cursors WHERE is_holdable HAVING count(*) > 0
 UNION ALL SELECT 'transient', 'a temporary object', min(objid)::text FROM pg_depend
 WHERE pg_my_temp_schema() <> 0 AND refclassid = 'pg_namespace'::regclass
     AND refobjid = pg_my_temp_schema() HAVING count(*) > 0
-""" % (_STATEMENTS_QUERY,)
+""" % (_STATEMENTS_QUERY, _DEFAULT_NAMES_QUERY)
 _ASSIGNMENT = b"SELECT pg_catalog.set_config($1, $2, false)"
 _CONDITIONAL_ASSIGNMENT = (
     _ASSIGNMENT + b" WHERE pg_catalog.texteq(pg_catalog.current_setting($1, true), $2) IS NOT TRUE"
@@ -101,22 +113,46 @@ class SessionState:
         self.channels: list[bytes] = []
         self._transient_objects: dict[bytes, bytes] = {}  # the oldest one's identity, by kind
         self._transient_since = 0.0
+        self._names: set[bytes] = set()
+        """The settings that are read by name: defaults, and those of libraries.
+
+        A new backend lists a library's setting only once it has loaded the library.
+        """
+        self._restored_names: set[bytes] | None = None  # None before the first probe
         self._assignments = b""  # the messages that restore the settings
+
+    async def check_defaults(self, backend: Backend) -> None:
+        """Raise `FatalError` if a new `backend` has a default that the session cannot override."""
+        try:
+            rows = await _read_rows(backend, build_own_statement(_DEFAULT_NAMES_QUERY))
+        except BackendError as error:
+            if self._restored_names is not None or not backend.is_idle() or backend.is_closed:
+                raise
+            self.scanner.add_obstacle(f"defaults that could not be read ({error})")
+            return
+        names = set(rows[b"default name"])
+        self._names |= names
+        if self._restored_names is not None and (new_names := names - self._restored_names):
+            name = min(new_names).decode(errors="replace")
+            message = f"the database or the role has a new default for {name}; reconnect"
+            raise FatalError(SqlState.ADMIN_SHUTDOWN, message)
 
     async def read_from_backend(self, backend: Backend, statements: StatementRegistry) -> str:
         """Return a description of state that cannot be carried, or an empty text."""
-        query = build_own_statement(
-            _STATE_QUERY, b" ".join(self.scanner.names | self._code.list_names())
-        )
-        rows = await _read_rows(backend, query, _SETTINGS_STATEMENT)
+        rows = await self._read_state(backend)
+        if not self._names.issuperset(rows[b"default name"]):
+            self._names.update(rows[b"default name"])
+            rows = await self._read_state(backend)
         _apply_listing(rows, backend, statements)
         self.channels = list(rows[b"channel"])
-        settings = rows[b"session"]
-        defaults = rows[b"global"] | rows[b"database"] | rows[b"user"] | rows[b"database user"]
+        settings, defaults = rows[b"session"], rows[b"default"] | rows[b"custom"]
+        self._names.update(name for name in settings if b"." in name)
+        self._restored_names = {name for name in self._names if b"." not in name}
+        self._restored_names.update(settings, defaults)
         # The other values are in this encoding. The role is last, because it can lack rights.
         encoding = {b"client_encoding": backend.parameters[b"client_encoding"]}
         assignments = (
-            (_CONDITIONAL_ASSIGNMENT, encoding | defaults | rows[b"custom"]),
+            (_CONDITIONAL_ASSIGNMENT, encoding | defaults),
             (_ASSIGNMENT, settings),
             (_CONDITIONAL_ASSIGNMENT, rows[b"role"]),
         )
@@ -133,6 +169,12 @@ class SessionState:
             self._transient_since = get_boot_time()
         self._transient_objects = objects
         return next((name.decode() for name in rows[b"obstacle"] | objects), "")
+
+    async def _read_state(self, backend: Backend) -> _Rows:
+        names = self._names | self.scanner.names | self._code.list_names()
+        query = build_own_statement(_STATE_QUERY, b" ".join(n for n in names if b"." in n))
+        settings_query = build_own_statement(_SETTINGS_QUERY, b" ".join(self._names))
+        return await _read_rows(backend, query, settings_query)
 
     def has_transient_objects(self) -> bool:
         """Return whether a cutover should wait for a cursor or a temporary object to go."""

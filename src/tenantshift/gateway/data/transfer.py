@@ -15,7 +15,7 @@ from tenantshift.gateway.data.messages import (
     build_parse,
     finish_own_batch,
 )
-from tenantshift.gateway.data.session_state import list_statements
+from tenantshift.gateway.data.session_state import SessionState, list_statements
 from tenantshift.gateway.data.sql_text import list_statement_texts
 from tenantshift.protocol.gateways import PoolMode
 
@@ -61,7 +61,10 @@ async def restore_session(session: "Session", backend: Backend) -> None:
         await backend.run_reset(build_message(QUERY, queries + b"\0"))
     if not session.is_greeted and backend.target.pool_mode is PoolMode.SESSION:
         await session.tenant.code.check_at_login(backend)
+        session.is_pinned, session.state = True, SessionState(session.tenant.code)
     state, statements = session.state, session.statements
+    if state:
+        await state.check_defaults(backend)
     if messages := (state.build_assignments() if state else b"") + statements.build_placeholders():
         try:
             await backend.run_batches(finish_own_batch(messages), 1)

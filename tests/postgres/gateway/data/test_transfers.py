@@ -77,13 +77,45 @@ def test_settings_and_role_are_carried(proxy):
     )
 
 
-def test_changed_default_of_the_role_does_not_reach_an_open_session(proxy):
-    tenant = proxy.create_tenant("session")
-    proxy.execute_on_server(f"ALTER ROLE {tenant} SET search_path = old")
+@pytest.mark.parametrize(
+    ("name", "old_value", "change"),
+    [
+        ("search_path", "old", "SET search_path = new"),
+        ("search_path", "old", "RESET search_path"),
+        ("TimeZone", None, "SET timezone = 'Asia/Tokyo'"),
+        ("app.region", "us", "SET app.region = eu"),
+        ("app.region", "us", "RESET app.region"),
+    ],
+)
+def test_changed_default_does_not_reach_an_open_session(proxy, name, old_value, change):
+    tenant, query = proxy.create_tenant("session"), "SELECT current_setting(%s)"
+    proxy.execute_on_server(f"ALTER ROLE {tenant} SET {name} = {old_value or 'DEFAULT'}")
     client = proxy.connect(tenant)
-    proxy.execute_on_server(f"ALTER ROLE {tenant} SET search_path = new")
+    expected = fetch_value(client, query, name)
+    proxy.execute_on_server(f"ALTER ROLE {tenant} {change}")
+    for _ in range(2):
+        proxy.transfer_sessions(tenant)
+        assert fetch_value(client, query, name) == expected
+
+
+@pytest.mark.parametrize("name", ["app.region", "search_path"])
+def test_session_ends_if_it_cannot_override_a_new_default(proxy, name):
+    """No statement undefines a custom setting, and the other's value was not saved."""
+    tenant, client = connect_session(proxy)
+    assert name == "app.region" or reclaim_backend(proxy)
+    proxy.execute_on_server(f"ALTER DATABASE {tenant} SET {name} = new")
     proxy.transfer_sessions(tenant)
-    assert fetch_value(client, "SHOW search_path") == "old"
+    with pytest.raises(psycopg.errors.AdminShutdown, match=f"a new default for {name}"):
+        client.execute("SELECT")
+
+
+def test_setting_of_a_library_outlasts_a_backend_that_has_not_loaded_it(proxy):
+    tenant, client = connect_session(proxy, "CREATE EXTENSION pg_trgm")
+    client.execute("SELECT set_limit(0.5)")
+    for _ in range(2):
+        proxy.transfer_sessions(tenant)
+        client.execute("SELECT")
+    assert fetch_value(client, "SELECT show_limit()") == 0.5
 
 
 def test_session_ends_if_the_new_backend_refuses_its_role(proxy):
