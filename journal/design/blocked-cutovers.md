@@ -38,6 +38,9 @@ its parameters are constant, and the catalog records it before any server acts o
 | 100,000 rows without a key, updated every 10 ms, with a limit of 20 ms | 2 | 0.66 s | 0 |
 | A permanent lock holder and an open transaction, with the option | 5 | 4.2 s | Both sessions end |
 
+With default settings, in one run of `tests/postgres/operations/test_difficult_tenants.py` from version 15 to 18, the tenants with overlapping advisory locks
+and prepared transactions moved about 2 minutes after the ordinary ones. Their write pauses were 0.14 s and 5.1 s, and no client had an error.
+
 ## Wrong guesses
 
 - The first lock test lost its lock without an error. The test fleet used `transaction` pooling, which resets a backend between statements.

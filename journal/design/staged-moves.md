@@ -72,6 +72,7 @@ and the checks inside it only look for changes. In a run at a higher load, 368 m
 ## Checks
 
 - `tests/model/staging.py` searches all interleavings of two runs, up to 32,841 states for a schedule, and catches each of 11 mutations.
-- Every random schedule of the simulation has a variant with staged and blocked moves. 450 seeds of four kinds, with 3,677 staged runs, found no violation.
+- An ordinary stand-in move sends the same requests and commits the same records as before. Stand-in campaigns do not stage.
+- Every random schedule of the simulation has a variant with staged and blocked moves. 610 schedules of four kinds, with 5,136 staged runs, found no violation.
 - The first mutation test of `ExportStarted` passed although the rule was removed. A repeated stage-only run stages itself again within milliseconds,
   so the final state is the same. The test now requires that a delayed command commits nothing.
