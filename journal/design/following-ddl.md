@@ -54,6 +54,8 @@ without a lock between them. `CREATE INDEX CONCURRENTLY` waits for the snapshot 
 - `ALTER TABLE ... OWNER TO`, used as a lock that materialized views accept, gave the detached table a new TOAST table.
 - A materialized view that was created again kept its rows, and was not marked as populated.
 - The search for roles that only code names ran once in each transfer, because later code used to roll the move back. It now follows each change.
+- Dropping and adding an attribute of a composite type changes stored values, and neither the dump nor the tables that use it. A move succeeded with the old values.
+  An earlier draft compared every table with such a column, and a refinement for speed lost that. A column's shape now has the versions of all types inside it.
 - A `psql` that lost its connection counted as a refusal. The differential test found that in its first ten seeds.
 
 ## Limits

@@ -174,6 +174,34 @@ def test_constant_keeps_naming_a_table_that_a_migration_alters(servers, versions
     pair.assert_equal_on_source_version(versions)
 
 
+@pytest.mark.parametrize(
+    "migration",
+    [
+        "ALTER TYPE pair DROP ATTRIBUTE b; ALTER TYPE pair ADD ATTRIBUTE b int",
+        "ALTER TABLE point_2d DROP y, ADD y int",
+    ],
+)
+def test_values_change_with_their_type_although_its_dump_is_the_same(servers, versions, migration):
+    setup = """-- setup
+        CREATE TYPE pair AS (a int, b int); CREATE DOMAIN pairs AS pair[];
+        CREATE TABLE point_2d (x int, y int);
+        CREATE TABLE nested (id int PRIMARY KEY, value pairs);
+        CREATE TABLE plain (id int PRIMARY KEY, value point_2d);
+        INSERT INTO nested VALUES (1, '{"(1,2)"}'); INSERT INTO plain VALUES (1, '(1,2)')"""
+    pair = DatabasePair(servers, parse_case(setup))
+    with suspend_move(servers, pair, "stream", "server.before_freeze"):
+        pair.write_to_both(migration)
+    pair.assert_equal_on_source_version(versions)
+
+
+def test_large_object_can_be_granted_to_a_new_role(servers, versions):
+    setup = "-- server setup\nCREATE ROLE :tenant_reader\n-- setup\nSELECT lo_create(7)"
+    pair = DatabasePair(servers, parse_case(setup))
+    with suspend_move(servers, pair, "stream"):
+        pair.write_to_both("GRANT SELECT ON LARGE OBJECT 7 TO :tenant_reader")
+    pair.assert_equal_on_source_version(versions)
+
+
 def test_migration_that_adds_an_unsupported_object_is_refused(servers):
     pair = DatabasePair(servers, parse_case(CASE))
     failpoint = servers.cluster.arm_failpoint("postgres.after_first_round", "suspend")

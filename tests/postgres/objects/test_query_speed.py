@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenantshift.verification.polling import wait_until
 from tests.postgres.objects.databases import DatabasePair, parse_case
 
 CASE = parse_case("""
@@ -16,6 +17,7 @@ DO $$ BEGIN FOR n IN 1..120 LOOP
 END LOOP; END $$;
 """)
 COUNT_QUERY = "SELECT count(*) FROM event WHERE account_id = 7"
+VISIBILITY_QUERY = "SELECT relallvisible = relpages FROM pg_class WHERE relname = 'event'"
 CATALOG_QUERY = "SELECT FROM pg_constraint WHERE contype = 'f'"
 
 
@@ -36,7 +38,12 @@ def count_heap_fetches(pair):
 
 def test_index_only_scans_and_catalog_estimates_survive_a_move(servers):
     pair = DatabasePair(servers, CASE)
-    pair.write_to_tenant("VACUUM ANALYZE event")
+
+    def vacuum_source():  # Any older snapshot keeps the pages from being marked.
+        pair.write_to_tenant("VACUUM ANALYZE event")
+        return pair.fetch_rows(VISIBILITY_QUERY)[0][0]
+
+    wait_until(vacuum_source, "all pages are visible on the source")
     assert count_heap_fetches(pair) == 0
 
     pair.assert_move_succeeds("dump")

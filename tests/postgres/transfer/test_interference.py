@@ -66,7 +66,7 @@ def test_paused_backend_does_not_keep_its_tenant_frozen(create_cluster):
         backend.resume()
 
 
-def test_rollback_reason_has_no_value_of_a_setting(create_cluster):
+def test_setting_that_changes_before_the_freeze_arrives_and_is_not_logged(create_cluster):
     cluster = create_postgres_cluster(create_cluster, app_server_count=0)
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     get_standby_agent(cluster, "db-0").kill()
@@ -75,7 +75,9 @@ def test_rollback_reason_has_no_value_of_a_setting(create_cluster):
         connect_to_server(cluster, "db-0") as connection,
     ):
         connection.execute(f'ALTER DATABASE "{tenant}" SET app.key = confidential')
-    move.assert_ends_in("failed")
-    error = cluster.list_moves(tenant=tenant)[-1]["error"]
-    assert "app.key" in error
-    assert "confidential" not in error
+    move.assert_ends_in("succeeded")
+    with connect_to_server(cluster, "db-1", tenant) as connection:
+        assert connection.execute("SHOW app.key").fetchone() == ("confidential",)
+    log = "".join(path.read_text() for path in cluster.state_directory.glob("logs/db-?-?.log"))
+    assert "app.key" in log
+    assert "confidential" not in log

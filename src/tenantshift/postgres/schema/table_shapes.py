@@ -9,11 +9,22 @@ from typing import NamedTuple
 
 from tenantshift.postgres.schema.detached_storage import HAS_PORTABLE_MISSING_VALUE
 from tenantshift.postgres.schema.tables import SqlTable
+from tenantshift.postgres.schema.type_oids import TYPE_PARTS
 from tenantshift.postgres.sql.session import SqlSession
 
 _OID_TYPES = "SELECT oid FROM pg_type WHERE oid < 10000 AND typname ~ '^_?reg'"
 # The row type has a new version after the table was renamed. `xmin` also shows a reversed change.
+# Dropping an attribute of a composite type changes each value that contains that type.
 _SHAPES_QUERY = f"""
+WITH RECURSIVE {TYPE_PARTS},
+type_parts(type_id, part_id) AS (
+    SELECT atttypid, atttypid FROM pg_attribute WHERE attrelid >= 16384 AND atttypid >= 16384
+    UNION SELECT type_id, part FROM type_parts JOIN parts ON whole = part_id WHERE part >= 16384),
+type_versions(type_id, type_version) AS (
+    SELECT type_id, md5(string_agg(concat_ws(' ', t.oid, t.xmin, attnum, a.xmin), ','
+                                   ORDER BY t.oid, attnum))
+    FROM type_parts JOIN pg_type t ON t.oid = part_id
+    LEFT JOIN pg_attribute a ON attrelid = typrelid AND attnum > 0 GROUP BY 1)
 SELECT format('%I.%I', nspname, relname),
     concat_ws(' ', c.oid, relfilenode, relreplident, t.xmin, identity_indexes),
     coalesce(layouts, '{{}}'), coalesce(versions, '{{}}'), coalesce(last_opaque_number, 0),
@@ -26,11 +37,12 @@ LEFT JOIN (
     WHERE indisprimary OR indisreplident GROUP BY 1) i(oid, identity_indexes) ON i.oid = c.oid
 LEFT JOIN (
     SELECT attrelid,
-        array_agg(concat_ws(' ', attname, atttypid, atttypmod, attcollation, attgenerated)
-                  ORDER BY attnum),
-        json_object_agg(concat('"', replace(attname::text, '"', '""'), '"'), xmin),
+        array_agg(concat_ws(' ', attname, atttypid, atttypmod, attcollation, attgenerated,
+                            type_version) ORDER BY attnum),
+        json_object_agg(concat('"', replace(attname::text, '"', '""'), '"'), own.xmin),
         max(attnum) FILTER (WHERE atthasmissing AND NOT {HAS_PORTABLE_MISSING_VALUE})
-    FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
+    FROM pg_attribute own LEFT JOIN type_versions ON type_id = atttypid
+    WHERE attrelid >= 16384 AND attnum > 0
         AND attrelid IN (SELECT oid FROM pg_class WHERE relkind IN ('r', 'm'))
     GROUP BY 1) a(oid, layouts, versions, last_opaque_number) ON a.oid = c.oid
 WHERE relkind IN ('r', 'm') AND relpersistence <> 't' AND c.oid >= 16384

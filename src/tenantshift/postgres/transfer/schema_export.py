@@ -70,6 +70,7 @@ class SchemaExport:
         self._analysis: SchemaAnalysis | None = None
         self.known_change: SchemaChangedError | None = None
         """The last result of `find_change`, until `accept_change`."""
+        self._role_names: set[str] = set()
         self._check_lock = asyncio.Lock()
 
     @property
@@ -111,6 +112,7 @@ class SchemaExport:
         self._analysis = analysis = await self._analyzing
         await refuse_unsupported_objects(server, session)
         self._roles = await read_database_roles(server, self._database)
+        self._role_names = {role.name for role in self._roles.roles}
         self._requirements = await self._read_requirements()
         inventory_hash = b""
         if self.stamp_key != self._staged_key:
@@ -210,12 +212,20 @@ class SchemaExport:
                 raise TransferInterruptedError(f"a migration needs a lock: {error}") from None
             try:
                 await self.check_no_concurrent_ddl()
-                cause: Exception | None = await self.find_change()
+                cause: object = await self.find_change() or await self._find_new_role()
             except MoveWaitingError as wait:
                 cause = wait
             if cause:
                 raise TransferInterruptedError(f"{cause}, which can explain: {error}") from None
             raise
+
+    async def _find_new_role(self) -> str | None:
+        """A large object can name one without a change to the schema."""
+        if not self._role_names:
+            return None
+        roles = (await read_database_roles(self._server, self._database)).roles
+        name = next((role.name for role in roles if role.name not in self._role_names), None)
+        return name and f'the database has the new role "{name}"'
 
     async def check_no_concurrent_ddl(self) -> None:
         await check_no_concurrent_ddl(self._server, self._database)
