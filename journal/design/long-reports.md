@@ -24,3 +24,16 @@ need every form of it in both protocols. Instead a transaction that has run only
 **Varied reports.** The queries of an analyst never repeat. After two reports with new first statements, the application's unknown queries are held too if they are provably read-only, and otherwise only that connection's.
 
 An escalated move uses the same hold for the statements that take advisory locks, so that other clients keep writing while the present holders finish.
+
+## Results
+
+Each tenant moved twice between PostgreSQL 15 and 18 with default settings, beside reports of 30 s and a writer on the same pool. No report failed or missed an acknowledged write. The machine was
+overloaded, and a move without reports paused writes about as long.
+
+| Reports | Both moves | Longest hold of a report | Longest write |
+|---|---|---|---|
+| One after another, `BEGIN READ ONLY` | 63 s | 1.6 s | 272 ms |
+| Three overlapping, autocommit | 61 s | 21 s | 272 ms |
+| Two overlapping, plain `BEGIN`, on rotating connections | 62 s | 16 s | 222 ms |
+
+Before the source sent the slow queries' text, the same runs took 121, 101 and 106 s between two servers of version 15.

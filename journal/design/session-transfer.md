@@ -95,3 +95,43 @@ The oldest object's identity shows when it has lasted 10 s, after which the cuto
 lets such a read pass for 25 ms, and a later one gets PostgreSQL's own error, never a wrong value.
 
 A lock's holder that the operator lets a cutover end may protect work on other connections, so those end with it, as before.
+
+## Applications and drivers
+
+Each application worked through 20 moves between two PostgreSQL 15 servers without standbys, with default settings and one gateway. None had an error.
+The scripts are outside the repository.
+
+| Application | What was checked |
+|---|---|
+| asyncpg 0.32, a pool and a listener | 5,911 rows with an enum, a composite type and a custom setting, each notified once. It also passed between versions 15 and 18, with a standby each. |
+| Django, persistent connections | 4,397 requests with a session time zone, transactions and `iterator()` |
+| graphile-worker 0.16, with polling off in effect | 3,215 jobs each ran once, and none stayed locked. |
+| pg-boss 10 | 3,325 jobs each ran once and completed. |
+| pgjdbc 42.5 with HikariCP 2.7 | 29,268 rows from batches, with server-side statements, a custom setting and an isolation level |
+| Redmine 5.0 | 256 issues through its API, beside four runs of `rake db:migrate` with a 2 s backfill |
+| `pg_dump` in a loop, beside a writer | 246 dumps and 3,918 writes |
+
+The drivers' suites ran against the data plane alone, as a role that is no superuser, and each session changed its backend after every transaction.
+
+| Suite | Direct | With transfers | Transfers |
+|---|---|---|---|
+| psycopg 3.3.11, 28 files without the slow tests | 1,901 of 1,902 | The same | 1,265 |
+| asyncpg 0.32, 15 files | 247 of 256; the rest need to create a database or role | 246; the further one terminates the PID of its login | 5,785 |
+
+The loop of dumps, and ten stateful clients on five backends through hundreds of cutovers, found three faults that no ordered test had.
+
+- A login that finished after the gateway had answered the pause kept its backend, and the fence ended it: 1 of 283 dumps.
+- A fence's error could arrive with the last reply of a restoration, and reached the client: 4 errors in 224 cutovers.
+- A cutover can cancel a connection attempt after uvloop has called `connection_made`, and no `connection_lost` follows. That backend occupied the budget for good, until every client queued.
+  The first fix asked `is_closing`, which is false for such a transport.
+
+Afterwards 686 cutovers and 41,666 actions had no error.
+
+## The write pause misses its target
+
+The target is a median of 40 ms. On a quiet machine, 20 moves of one writer had 63 ms with `session` pooling and 58 ms with `transaction`, of which the source's freeze took 56 and 53 ms.
+That was before the check of a new backend's defaults, which adds one query.
+
+On a loaded machine, the shortest times of 12 moves were 2 ms until the pause request, 7 ms for the probe, 3 ms for the lock holders, 9 ms for the fence, 15 ms for the last round,
+24 ms to prepare and hand off, 7 ms for the activation, and 10 ms for the admission and the new backend. So no change of the probe alone reaches the target. The four queries about locks were
+then reduced to one after the pause and one beside it; the load hid that gain. There, a listener added 27 ms to a median of 136 ms, and 20 idle sessions nothing, because they are probed before the pause.
