@@ -59,6 +59,8 @@ Evicting by frequency instead of recency should lower that share; it was not tri
 
 ## Wrong guesses
 
+- A primary that restarted at its own address counted as the same one, so a pool with a waiter kept the closed quota of the former run, and its logins hung. A tester, a model,
+  found that by restarting PostgreSQL under load. Another quota now means another primary.
 - A gateway that no running gateway listed first counted as removed. But the others do not list a new one until they restart, so a new gateway that was then
   partitioned would have lost its reserve and still used it. A removal now needs a gateway whose list once had the address.
 - The first test used `max_connections = 40`, and hung. The agents and their monitors need more than the remaining quarter, so the server refused the last backends.

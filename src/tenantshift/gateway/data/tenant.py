@@ -20,7 +20,6 @@ from tenantshift.gateway.data.standby_reads import StandbyReads
 from tenantshift.gateway.data.throttle import WriteThrottle
 from tenantshift.gateway.interface import Admission, TenantTarget, get_boot_time
 from tenantshift.protocol.gateways import PoolMode, PrepareSessions, ThrottleWrites
-from tenantshift.protocol.postgres import DatabaseLocation
 
 if TYPE_CHECKING:
     from tenantshift.gateway.data.session import Session
@@ -38,8 +37,14 @@ MAX_SECOND_PHASE_OFFSET = 512
 _find_second_phase = re.compile(rb"(?:commit|rollback)\s+prepared\b", re.IGNORECASE).search
 
 
-def _is_same_primary(old: DatabaseLocation, new: DatabaseLocation) -> bool:
-    """A timeline of 0 becomes the real one when the server gets its first standby."""
+def _is_same_primary(old_target: TenantTarget, new_target: TenantTarget) -> bool:
+    """Each run of a primary has its own quota, to which its pools are bound.
+
+    A timeline of 0 becomes the real one when the server gets its first standby.
+    """
+    if old_target.quota is not new_target.quota:
+        return False
+    old, new = old_target.location, new_target.location
     is_same_copy = (old.epoch, old.host, old.port) == (new.epoch, new.host, new.port)
     return is_same_copy and old.timeline in (0, new.timeline)
 
@@ -130,7 +135,7 @@ class Tenant:
 
     def set_target(self, target: TenantTarget | None) -> None:
         old, self.target = self.target, target
-        if old and target and _is_same_primary(old.location, target.location):
+        if old and target and _is_same_primary(old, target):
             for pool in self.pools.values():
                 if not pool.target.is_standby:
                     pool.target = target

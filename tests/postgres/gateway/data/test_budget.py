@@ -1,10 +1,13 @@
 """The data plane keeps to its quota, and divides it among the tenants."""
 
+import dataclasses
 import gc
+import math
 
 import pytest
 
 from tenantshift.gateway.data import pools, session
+from tenantshift.gateway.interface import ConnectionQuota
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import fetch_value
 
@@ -128,3 +131,18 @@ def test_closed_connections_are_freed_without_the_cycle_collector(start_proxy, p
         wait_until(lambda: count_connections() <= initial_count, "the connections are freed")
     finally:
         gc.enable()
+
+
+def test_queued_client_uses_the_quota_of_a_restarted_primary(start_proxy, executor):
+    """The primary keeps its address, and the quota of its former run grants nothing any more."""
+    proxy = start_proxy(queue_timeout_s=60)
+    tenant = proxy.create_tenant()
+    client = proxy.connect(tenant)
+    proxy.change_quota(count=0, expiry=0, is_closed=True)
+    proxy.wait_for_statistic("backend_counts", {"db-0": 0})
+    query = executor.submit(fetch_value, client, "SELECT 1")
+    proxy.wait_for_statistic("queued_client_counts", {"db-0": 1})
+    targets, quota = proxy.control.targets, ConnectionQuota(count=1, expiry=math.inf)
+    targets[tenant] = dataclasses.replace(targets[tenant], quota=quota)
+    proxy.call("set_target", targets[tenant])
+    assert query.result() == 1
