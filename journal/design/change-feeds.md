@@ -37,6 +37,9 @@ closes such a sender when its stream ends, so a session that has outlasted the f
 - A complete import has `ALLOW_CONNECTIONS false`, and a slot needs a session in its database. The target opens it for that one login.
 - A role with `REPLICATION` is never carried, so each server had salted its password differently, and the gateway's proof from the source was useless on the target. The stream then ends, and the subscriber logs in again.
 
+A later test ran `ALTER DATABASE ... RESET ALL`, which removes the setting. The gateway passed the subscriber's position on with its counter, and the server skipped every
+change without an error. The gateway now refuses a position after the server's WAL, and a successor whose counter is not higher.
+
 ## The cost in the pause
 
 Six moves each of a small tenant with 100 inserts a second, without standbys, on a busy machine:

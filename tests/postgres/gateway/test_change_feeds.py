@@ -25,6 +25,7 @@ from tests.postgres.support.connections import (
     wait_for_problem,
 )
 from tests.postgres.support.external_server import run_external_server
+from tests.postgres.support.replicated_server import watch_log
 
 # Without a key, a repeated change shows as a duplicate row.
 TABLE = "CREATE TABLE event (id int)"
@@ -305,3 +306,21 @@ def test_feeds_survive_a_staged_upgrade_and_a_kill_in_each_step(create_cluster, 
         wait_until(has_drained, "db-0 is drained", 600)
         cluster.assert_operation_reaches(operation_id, "succeeded")
     assert all(failpoint.is_hit() for failpoint in failpoints)
+
+
+def test_subscriber_is_refused_while_the_first_epoch_is_reset(warehouse, feed):
+    cluster, setting = feed.cluster, "tenantshift.first_feed_epoch"
+    with subscribe(warehouse, feed) as subscription:
+        feed.move_tenant("db-1")
+        feed.insert_rows()
+        subscription.assert_has_each_row_once()
+        with connect_to_server(cluster, "db-1", feed.tenant) as connection:
+            first_epoch = fetch_value(connection, f"SHOW {setting}")
+            connection.execute(f'ALTER DATABASE "{feed.tenant}" RESET {setting}')
+            (gateway,) = cluster.get_processes("gateway")
+            read_log = watch_log(gateway)
+            query = "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots"
+            connection.execute(f"{query} WHERE slot_name = %s", [feed.name])
+            wait_until(lambda: f"{setting} was reset" in read_log(), "the subscriber is refused")
+            feed.insert_rows()
+            connection.execute(f'ALTER DATABASE "{feed.tenant}" SET {setting} = {first_epoch}')

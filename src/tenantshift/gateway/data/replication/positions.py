@@ -8,7 +8,7 @@ import struct
 from dataclasses import dataclass
 
 from tenantshift.gateway.data.errors import FatalError, SqlState
-from tenantshift.protocol.change_feeds import LSN_BITS
+from tenantshift.protocol.change_feeds import FIRST_EPOCH_SETTING, LSN_BITS
 
 WAL_DATA, KEEPALIVE, STATUS_UPDATE = b"wkr"
 _LSN = struct.Struct("!Q")
@@ -23,6 +23,14 @@ _PGOUTPUT_LSN_OFFSETS: dict[int, tuple[int, ...]] = {
     ord("b"): (1, 9),  # Begin Prepare
     **dict.fromkeys(b"PKrp", (2, 10)),  # Prepare, its commit and rollback, and Stream Prepare
 }
+
+
+def build_position_error() -> FatalError:
+    return FatalError(
+        SqlState.NOT_IN_PREREQUISITE_STATE,
+        "the subscriber's position belongs to a later copy or to another server: if the "
+        f"database's setting {FIRST_EPOCH_SETTING} was reset, restore it; else subscribe again",
+    )
 
 
 @dataclass(frozen=True)
@@ -40,8 +48,7 @@ class PositionMap:
             return lsn
         copy_index, server_lsn = divmod(lsn, 1 << LSN_BITS)
         if copy_index > self.copy_index:
-            message = "the requested position belongs to a later copy of the database"
-            raise FatalError(SqlState.NOT_IN_PREREQUISITE_STATE, message)
+            raise build_position_error()
         return server_lsn if copy_index == self.copy_index else 0
 
 

@@ -34,6 +34,7 @@ from tenantshift.gateway.data.replication.positions import (
     KEEPALIVE,
     STATUS_UPDATE,
     StreamTranslator,
+    build_position_error,
     read_lsn,
 )
 from tenantshift.gateway.data.replication.upstream import (
@@ -58,7 +59,8 @@ MOVE_DETECTION_SECONDS = 2.0
 _COPY_BOTH_RESPONSE = ord("W")
 _POSTGRES_EPOCH_SECONDS = 946_684_800
 _SLOT_QUERY = b"""
-SELECT plugin, temporary FROM pg_catalog.pg_replication_slots
+SELECT plugin, temporary, pg_catalog.pg_current_wal_insert_lsn()
+FROM pg_catalog.pg_replication_slots
 WHERE slot_name OPERATOR(pg_catalog.=) '%s'
 """
 _MARK_FEED = f"SET application_name = '{FEED_APPLICATION_NAME}'".encode()
@@ -160,6 +162,9 @@ class _Relay:
                     return
                 if self._is_stream_ending or not await self._has_moved(upstream):
                     raise error
+                successor = await self._provide_upstream()
+                if successor.positions.copy_index <= upstream.positions.copy_index:
+                    raise build_position_error()
                 is_resumed = True
         finally:
             self._translator = None
@@ -171,10 +176,13 @@ class _Relay:
     ) -> tuple[StreamTranslator, bool]:
         """Also return whether the slot can move. A temporary one ends with its WAL sender."""
         rows = await upstream.backend.run_queries(_SLOT_QUERY % start.slot)
-        plugin, is_temporary = parse_data_row(rows[0]) if rows else (b"", b"t")
+        plugin, is_temporary, wal_end = parse_data_row(rows[0]) if rows else (b"", b"t", b"")
+        lsn = upstream.positions.to_server(start.lsn)
+        if wal_end and lsn > commands.parse_lsn(wal_end):  # The server would skip every change.
+            raise build_position_error()
         if is_feed := is_temporary == b"f":
             await upstream.backend.run_queries(_MARK_FEED)
-        query = start.format_query(upstream.positions.to_server(start.lsn))
+        query = start.format_query(lsn)
         upstream.backend.send_bytes(build_message(QUERY, query + b"\0"))
         return StreamTranslator(upstream.positions, plugin), is_feed
 
