@@ -26,6 +26,7 @@ PERMITTED_FILES = {
     "postgres/moves/change_feeds.py",
     "postgres/moves/handoff_rename.py",
     "postgres/schema/amendments.py",
+    "postgres/schema/catalog_statistics.py",
     "postgres/schema/confinement.py",
     "postgres/schema/constant_cycles.py",
     "postgres/schema/corrections.py",

@@ -252,7 +252,7 @@ def generate_partitions(context):
         FROM generate_series(1, 300) n;
         ANALYZE @order""",
         [
-            "SELECT attname FROM pg_stats WHERE tablename = '@order'",
+            "SELECT attname FROM pg_stats WHERE tablename = '@order' AND attname !~ '^added_'",
             "SELECT id FROM @order WHERE state = 'lost'",
             "SELECT id FROM @order WHERE state = 'open'",
             "INSERT INTO @order (amount) VALUES (1) RETURNING id",

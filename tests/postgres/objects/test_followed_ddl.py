@@ -130,7 +130,7 @@ def test_resumed_copy_follows_an_earlier_migration(servers, versions, name):
 def test_round_outlasts_the_tables_that_it_has_yet_to_read(servers, versions, strategy):
     pair = DatabasePair(servers, parse_case(CASE.partition("-- check")[0]))
     with suspend_move(servers, pair, strategy, "postgres.after_schema_dump"):
-        pair.write_to_both("DROP TABLE note; ALTER TABLE event RENAME total TO sum")
+        pair.write_to_both("DROP TABLE note, bookmark; ALTER TABLE event RENAME total TO sum")
         pair.write_to_both("ALTER TABLE event ADD total int")
     pair.assert_equal_on_source_version(versions)
 

@@ -9,6 +9,7 @@ from tests.postgres.objects.databases import (
     TARGET,
     DatabasePair,
     open_connection,
+    override_setting,
     parse_case,
 )
 from tests.postgres.support.connections import fetch_value
@@ -319,11 +320,12 @@ def test_infinite_interval_prevents_a_downgrade(servers, value):
 def test_catalogs_of_a_large_schema_have_statistics(servers):
     script = "".join(f"CREATE TABLE t{n} (a int UNIQUE, b int UNIQUE);" for n in range(400))
     pair = DatabasePair(servers, parse_case(f"-- setup\n{script}"))
-    pair.assert_move_succeeds("dump")
-    query = "SELECT reltuples FROM pg_class WHERE relname = 'pg_constraint'"
-    assert fetch_from_target(servers, pair, query) >= 800
-    query = "SELECT count(*) FROM pg_stats WHERE histogram_bounds::text ~ 't[0-9]+_a_key'"
-    assert fetch_from_target(servers, pair, query) == 0
+    with override_setting(servers, TARGET, "autovacuum", "off"):  # It would analyze the names.
+        pair.assert_move_succeeds("dump")
+        query = "SELECT reltuples FROM pg_class WHERE relname = 'pg_constraint'"
+        assert fetch_from_target(servers, pair, query) >= 800
+        query = "SELECT count(*) FROM pg_stats WHERE histogram_bounds::text ~ 't[0-9]+_a_key'"
+        assert fetch_from_target(servers, pair, query) == 0
 
 
 def test_index_build_starts_no_parallel_worker(servers):

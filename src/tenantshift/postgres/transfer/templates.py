@@ -15,7 +15,10 @@ from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.lifecycle.copies import build_rename_statements
 from tenantshift.postgres.lifecycle.usage import UsageTracker
-from tenantshift.postgres.schema.catalog_statistics import analyze_grown_catalogs
+from tenantshift.postgres.schema.catalog_statistics import (
+    analyze_grown_catalogs,
+    prepare_template_statistics,
+)
 from tenantshift.postgres.schema.definition import RestoreEntry, SchemaDefinition
 from tenantshift.postgres.schema.features import read_features
 from tenantshift.postgres.schema.patch import PatchBase
@@ -431,7 +434,7 @@ class TemplateCache:
         with self._usage.count_pending_files(step.footprint):
             await Fence(self._server, database).terminate_sessions()
             async with self._open_paced_session(database) as session:
-                await session.execute("SELECT pg_stat_reset()")  # Autovacuum then ignores it.
+                await prepare_template_statistics(session)
             await Fence(self._server, database).terminate_sessions()
             await self._rename_database(database, name, template_name=name)
             role_oids = [role.oid for role in roles]
