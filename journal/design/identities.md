@@ -101,7 +101,10 @@ servers also pruned their deletions with their floors, and a rebuild erased them
 
 The ledgers now grow with the deletions, as the catalog's tombstones always did: about 3 records for each deleted tenant, spread over the region. The limit of 64 deletions for each name is gone too.
 A conversion waits while other servers exist and none is available. That also ends M12, in which a rebuild erased the only record of a deletion. A server that is removed while it is down, or declared lost,
-passes on nothing, and neither does one whose peers are all converting.
+passes on nothing.
+
+**Wrong guess.** I skipped the deleting server as a recipient, and did not notice that it can be the only one. A model that tested the change revived a tenant in a region of two servers after the witness's rebuild.
+A deletion without another recipient now waits in the catalog as unwitnessed, and a converting server is no witness, so the next incarnation receives it.
 
 ## Simulation
 

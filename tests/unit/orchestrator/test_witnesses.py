@@ -293,6 +293,25 @@ async def test_deleted_tenant_does_not_return_after_its_witnesses_were_erased(
 
 
 @simulate
+async def test_only_witness_gets_its_deletions_back_after_its_rebuild(region):
+    await region.move_tenant("t2", "db-2", "db-1")
+    await region.wait_for("servers.remove_server", "db-2")
+    region.kill("db-2")
+    await asyncio.sleep(3)
+    snapshot = region.get_nodes("db-0")[0].snapshot_disk()
+    await region.call("tenants.delete_tenant", "t0")
+    await rebuild_server(region, "db-1")
+    await asyncio.sleep(30)
+    region.kill("orchestrator", "app")
+    region.restart_catalog(None)
+    replace_disk(region, "db-0", snapshot)
+    region.start("orchestrator")
+    await asyncio.sleep(60)
+    assert "t3" in await region.list_routes()
+    assert "t0" not in await region.list_routes()
+
+
+@simulate
 async def test_retired_copy_does_not_block_a_drain_after_a_deletion_without_a_witness(
     region, monkeypatch
 ):

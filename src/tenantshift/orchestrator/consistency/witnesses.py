@@ -4,15 +4,15 @@ import asyncio
 import bisect
 import contextlib
 import hashlib
-import itertools
 from collections import defaultdict
 from collections.abc import Iterable
 from functools import partial
 
 from msgspec.structs import replace
 
+from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION
 from tenantshift.catalog.keys import UNWITNESSED_DELETIONS
-from tenantshift.catalog.records import ServerRecord
+from tenantshift.catalog.records import ServerRecord, UnwitnessedDeletion
 from tenantshift.catalog.server_lifecycle import advance_server_versions
 from tenantshift.catalog.servers import get_server_keys, read_server, write_capacity
 from tenantshift.catalog.transaction import RecordTransaction
@@ -73,28 +73,35 @@ def _build_unwitnessed_error(subject: str) -> OutcomeUnknownError:
 
 
 async def transfer_deletion_evidence(core: OrchestratorCore, server: ServerRecord) -> None:
-    """Store the deletions that `server` knows on other servers, before its ledger is erased."""
-    others = [
-        other
-        for other in core.fleet.servers.values()
-        if _is_witness(other)
-        and other.name != server.name
-        and other.state is not ServerState.REBUILDING
-    ]
-    deletions = await core.commands.send(ListDeletions(**get_recipient(server))) if others else {}
-    ring = _WitnessRing(filter(core.fleet.can_witness, others))
-    incarnations = {other.name: other.incarnation for other in others}
+    """Store the deletions that `server` knows on other servers, before its ledger is erased.
+
+    One that has no other witness waits in the catalog, usually for the next incarnation.
+    """
+    others = {
+        name: other
+        for name, other in core.fleet.servers.items()
+        if _is_witness(other) and name != server.name and other.state is not ServerState.REBUILDING
+    }
+    deletions = await core.commands.send(ListDeletions(**get_recipient(server)))
+    ring = _WitnessRing(filter(core.fleet.can_witness, others.values()))
     assigned = defaultdict[str, list[_Deletion]](list)
+    unwitnessed = []
     for tenant, evidence in deletions.items():
-        if not (witnesses := ring.select_witnesses(tenant)):
+        witnesses = ring.select_witnesses(tenant)
+        if others and not witnesses:
             raise UnavailableError(
                 f"no other server is available to store the deletions that {server.name} knows"
             )
-        for deletion, witness in itertools.product(evidence, witnesses):
+        for deletion in evidence:
             if not deletion.server:
                 deletion = replace(deletion, server=server.name, incarnation=server.incarnation)
-            if (witness, incarnations[witness]) != (deletion.server, deletion.incarnation):
-                assigned[witness].append((tenant, deletion))
+            names = [name for name in witnesses if not _has_deleted(others[name], deletion)]
+            for name in names:
+                assigned[name].append((tenant, deletion))
+            if not names:
+                unwitnessed.append(UnwitnessedDeletion(tenant=tenant, deletion=deletion))
+    for records in split_batches(unwitnessed, MAX_KEYS_PER_TRANSACTION // 2):
+        await core.catalog.transact([], partial(_write_unwitnessed, records=records))
 
     async def send_batches(witness: str) -> None:
         for batch in split_batches(assigned[witness], DELETIONS_PER_COMMAND):
@@ -105,16 +112,19 @@ async def transfer_deletion_evidence(core: OrchestratorCore, server: ServerRecor
 
 async def _store_evidence(core: OrchestratorCore, deletion: _Deletion | None) -> bool:
     """Return True also if the region has no server that could be a witness."""
-    own_ledger = deletion and (deletion[1].server, deletion[1].incarnation)
     tenant, deletions = (deletion[0], [deletion]) if deletion else ("", [])
 
     def is_witness(server: ServerRecord) -> bool:
-        return _is_witness(server) and (server.name, server.incarnation) != own_ledger
+        return _is_witness(server) and not (deletion and _has_deleted(server, deletion[1]))
+
+    def is_ready(server: ServerRecord) -> bool:
+        has_passed_on_deletions = deletion and server.state is ServerState.REBUILDING
+        return core.fleet.can_witness(server) and not has_passed_on_deletions
 
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(WITNESS_TIMEOUT_SECONDS):
             while witnesses := list(filter(is_witness, core.fleet.servers.values())):
-                ring = _WitnessRing(filter(core.fleet.can_witness, witnesses))
+                ring = _WitnessRing(filter(is_ready, witnesses))
                 if names := ring.select_witnesses(tenant):
                     with contextlib.suppress(TenantshiftError):
                         await get_first_result(_send_evidence(core, n, deletions) for n in names)
@@ -126,6 +136,19 @@ async def _store_evidence(core: OrchestratorCore, deletion: _Deletion | None) ->
 
 def _is_witness(server: ServerRecord) -> bool:
     return server.confirmed_boot_id is not None and not server.is_lost
+
+
+def _has_deleted(server: ServerRecord, deletion: DeletionEvidence) -> bool:
+    """That ledger is no witness, because the evidence is needed when its disk is old."""
+    return (server.name, server.incarnation) == (deletion.server, deletion.incarnation)
+
+
+def _write_unwitnessed(
+    transaction: RecordTransaction, records: Iterable[UnwitnessedDeletion]
+) -> None:
+    for record in records:
+        copy = CopyId(record.tenant, record.deletion.epoch)
+        transaction.put(UNWITNESSED_DELETIONS[str(copy)], record)
 
 
 async def _send_evidence(core: OrchestratorCore, name: str, deletions: list[_Deletion]) -> None:
