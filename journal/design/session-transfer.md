@@ -116,7 +116,7 @@ The drivers' suites ran against the data plane alone, as a role that is no super
 | Suite | Direct | With transfers | Transfers |
 |---|---|---|---|
 | psycopg 3.3.11, 28 files without the slow tests | 1,901 of 1,902 | The same | 1,265 |
-| asyncpg 0.32, 15 files | 247 of 256; the rest need to create a database or role | 246; the further one terminates the PID of its login | 5,785 |
+| asyncpg 0.32, 15 files | 247 of 256; the rest need to create a database or role | 246; the further one terminates a PID from an earlier transaction | 5,785 |
 
 The loop of dumps, and ten stateful clients on five backends through hundreds of cutovers, found three faults that no ordered test had.
 
