@@ -43,6 +43,14 @@ An unlimited writer of 197,000 rows a second kept 77,000 on average, at a final 
 write was 775 ms, because any round below half of the default limit of 5 s was accepted. A round with 10,000 updated rows is now
 throttled down to a tenth of the limit. The rule needs many rows, because throttling does not shorten a round's fixed costs.
 
+| 500,000 rows, 8 quiet cores, one run each, before that rule | Seconds | Mean rate during the move | Longest write |
+|---|---|---|---|
+| 26,000 rows a second | 10.1 | 25,400 | 192 ms |
+| 60,000 | 10.0 | 45,300 | 2,353 ms |
+| Unlimited, 141,000 | 62.2 | 81,100 | 159 ms |
+
+With the rule, on four cores at a load average of 130, the first two had longest writes of 547 and 509 ms.
+
 ## Rounds of a quiet tenant
 
 A staged tenant ran five rounds: the comparison, the verifying round, two more until one was no faster, and the frozen one. Each

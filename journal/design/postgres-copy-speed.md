@@ -111,3 +111,13 @@ We had guessed that the lack of workers explained the first run, but sharing the
 During the load, the source's leader is busy 75% of the time, in which it alternates between waiting for its workers and sending their
 result. The target uses three of its eight sessions, a third of that in waits for the table's extension lock. A second reading
 session on the source is the next step.
+
+| 3 GB, 10 cores each, one run | Seconds | CPU seconds |
+|---|---|---|
+| One session reads the table in parts, row by row | 37.5 | 217 |
+| **Workers, 64 ranges of 64 pages in each query** | 34.5 | 236 |
+| Workers, 28 ranges of 192 pages | 33.5 | 231 |
+
+We had expected the workers to halve the load. They gain 8% of the move for 9% more CPU time, which is near the noise, because the
+leader and the agents' relay remain serial. They are kept for the time that they save, and because they are the part of that next step
+which takes the rows off the agent.
