@@ -23,7 +23,7 @@ TENANT_LIST_TIMEOUT_SECONDS = 20.0
 # A tenant with this many files is copied by a worker process. Pausing that worker at
 # COPY_FAILPOINT holds a move in its copy phase while both servers stay responsive.
 BULK_FILE_COUNT = 50
-COPY_FAILPOINT = "storage.before_manifest"
+COPY_FAILPOINT = "storage.before_pulled_manifest"
 
 
 def create_fleet(server_count=3, **overrides):

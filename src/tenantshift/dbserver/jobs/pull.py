@@ -140,6 +140,7 @@ class _Pull:
             await self._writer.commit_manifest(self._manifest)
             raise
         self._manifest.advance_summary(remote.summary)
+        reach_failpoint("storage.before_pulled_manifest")
         await self._writer.commit_manifest(self._manifest)
         compacted_tables = list(filter(self._should_compact, tables))
         await compact_tables(self._writer, self._manifest, compacted_tables)
