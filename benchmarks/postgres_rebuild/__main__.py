@@ -47,6 +47,7 @@ def build_postgres_parser() -> argparse.ArgumentParser:
     )
     add = parser.add_argument_group("PostgreSQL").add_argument
     add("--spare-count", type=int, default=1, help="further servers, empty and on the new version")
+    add("--gateway-count", type=int, help="on the control plane's machine, with --addresses")
     add("--new-version", type=int, default=18, help="of PostgreSQL")
     add("--differing-schemas", action="store_true", help="vary each tenant's tables and columns")
     add("--schema-file", type=Path, help="SQL of an application, instead of the 600 tables")
@@ -115,7 +116,11 @@ def create_fleet(options: argparse.Namespace) -> dict[str, Any]:
         **options.fleet_settings,
         "server_defaults": defaults | options.fleet_settings.get("server_defaults", {}),
     }
-    return remote_fleet.add_hosts(options, fleet) if options.addresses else fleet
+    if options.addresses:
+        fleet = remote_fleet.add_hosts(options, fleet)
+        if options.gateway_count:
+            fleet["hosts"][1]["gateway_count"] = options.gateway_count
+    return fleet
 
 
 def fetch_remote_machines(options: argparse.Namespace) -> list[Machine]:
