@@ -108,5 +108,7 @@ A second reader, a model, checked both arguments. Each half of W10 is now [an as
 
 ## Wrong guesses
 
+- After an agent had reported a later timeline, the gateway only stopped renewing the old primary's lease. But the successor waits one lease from its report, and the gateway reads that up to
+  0.5 s later. A primary without synchronous standbys could renew meanwhile, and answered once more after its successor had begun. The report now ends the lease at once.
 - Telling the data plane to remove a tenant at every "not found" looked idempotent. It restarts the waits of logins in
   progress, which then looked the tenant up again, until their timeout. Only the loss of a target is reported now.

@@ -143,6 +143,8 @@ class PrimaryLease:
             if reply.timeline > self._timeline:
                 if start_time > self._superseded_until:
                     logger.warning("primary_superseded", server=request.server, successor=primary)
+                # The successor's wait began before this reply, so it ends before the lease would.
+                self.expiry = min(self.expiry, start_time)
                 self._superseded_until = get_boot_time() + SUPERSEDED_SECONDS
             elif primary == own_primary and reply.age_seconds < math.inf:
                 self._database = reply.maintenance_database
