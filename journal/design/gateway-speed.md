@@ -1,20 +1,26 @@
 # The gateway's speed
 
-`python -m benchmarks.postgres.gateway` prints every figure beside PgBouncer 1.18 in the same run. The tables come from a quiet 16-core VM: PostgreSQL 15 in memory,
+`python -m benchmarks.postgres.gateway` prints every figure beside PgBouncer 1.18 in the same run. The table comes from one VM, on 16 cores beside another benchmark before, and alone on 32 after: PostgreSQL 15 in memory,
 loopback without TLS, no standbys, medians of three alternating runs of 3 s. The stall has a real gateway and server, and mocks for the orchestrator and the agents.
 
 ## Before and after
 
-| | Before, `session` | Before, `transaction` | PgBouncer |
-|---|---|---|---|
-| Queries per CPU-second: simple, 16 clients | 16,700 | 17,500 | 29,600 |
-| Extended, 16 clients | 14,800 | 14,300 | 28,800 |
-| Simple, 60 clients on 25 backends | 19,800 | 4,400 | 26,000 |
-| p99 at 5,000 queries/s in ms; 0.84 directly | 1.88 | 1.56 | 1.27 |
-| Mean of a small query beside two large results, ms | 4.6 | 4.5 | 1.4 |
-| Write pause in ms, of which the source's freeze | 63; 56 | 58; 53 | |
+Each pair is `session`; `transaction`. A percentage is of PgBouncer's rate in the same run.
 
-With 30,000 tenants, another tenant's longest query at a cutover was 1.9 ms in the median, and 97 ms at worst.
+| | Before | After | PgBouncer, before and after | Target |
+|---|---|---|---|---|
+| Queries per CPU-second: simple, 16 clients | 16,700; 17,500 (56%; 59%) | 17,300; 18,200 (65%; 69%) | 29,600 and 26,400 | 60% |
+| Extended, 16 clients | 14,800; 14,300 (51%; 50%) | 15,900; 14,600 (60%; **55%**) | 28,800 and 26,400 | 60% |
+| Simple, 60 clients, with `pool_size = 25` | 19,800; 4,400 (76%; 17%) | 19,700; 15,900 (71%; **57%**) | 26,000 and 27,600 | 60% |
+| p99 added at 5,000 queries/s, ms | 1.04; 0.73 | **0.59; 0.54** | 0.43 and 0.32 | 0.3 |
+| Mean of a small query beside two large results, ms | 4.6; 4.5 | 1.2; 0.9 | 1.4 and 1.4 | 2 |
+| Queries/s of 1, 2 and 4 processes | 14,600, 27,000, 42,800 | 19,200, 35,100, **60,900** | | Linear |
+| Another tenant's longest query at a cutover, with 30,000 tenants: median and worst, ms | 1.9 and 97 | 2.1 and **11.4** | | 5 |
+| Median write pause, ms | 63; 58 | **63; 55** | | 40 |
+| The source's freeze in that pause, ms | 56; 53 | 53; 49 | | |
+
+The bold figures miss their targets. At 16 clients, the gateway's own rate rose by only 2% to 7%, so most of the better ratio is PgBouncer's lower rate in the second run.
+Four processes give 3.2 times the rate of one, on one machine with one server.
 
 ## Where the time goes
 
@@ -30,8 +36,10 @@ The development machine had a load average of 40 to 170, so single changes were 
 | The usual Describe, Execute and Sync after a Bind are recognized at once | An extended query: 1,850 to 1,530 bytecodes |
 | A client in a burst keeps its backend for 15 ms | 60 clients: about 140 to 40 µs of CPU for each query |
 | Slots for the attributes of sessions and backends | Six paired runs at 16 clients: from 10% worse to 29% better, 18% better in the median |
-| A read is relayed in slices of 32 KiB | The small query beside large results; see the tables |
+| A read is relayed in slices of 32 KiB | The small query beside large results; see the table |
 | Sweeps yield every 64 items, and the collector is bounded | The worst stall; see below |
+
+With TLS on both sides and 60 servers to follow, one process on a 4-core VM was overloaded by 2,250 requests a second during 95 concurrent moves. Its profile had no single hot spot.
 
 ## More clients than backends
 
