@@ -48,6 +48,7 @@ Take two runs in which a direct connection creates a function, a session calls i
 other nothing. The gateway sees the same messages and the same catalogs, and only `current_setting('app.x')` differs, for a name that it has never seen.
 It would have to end every moved session at its first read of an unknown name. The counters of deleted `pg_proc` rows lag, and each move's temporary functions raise them.
 An extension's C code is invisible in the same way. Its dynamic SQL is trusted, because otherwise no session of a PostGIS database would move.
+Only the C code is an assumption. Nothing proves that the other cases have no fix, so they are the known issue W21.
 
 ## Prepared statements
 

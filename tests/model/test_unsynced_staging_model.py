@@ -59,3 +59,8 @@ def test_server_keeps_its_tenants_and_recovers(instance_count, events):
 def test_bad_disk_and_another_fault_harm_no_tenant(instance_count, events):
     """Too few disks may then remain for a promotion, which waits for an operator."""
     assert find_violations(instance_count, events, checks_recovery=False) == []
+
+
+@pytest.mark.xfail(reason="O38", raises=AssertionError, strict=True)
+def test_three_instances_recover_from_a_replacement_and_a_power_loss():
+    assert find_violations(3, "empty_disk, power_loss") == []

@@ -324,3 +324,40 @@ def test_subscriber_is_refused_while_the_first_epoch_is_reset(warehouse, feed):
             wait_until(lambda: f"{setting} was reset" in read_log(), "the subscriber is refused")
             feed.insert_rows()
             connection.execute(f'ALTER DATABASE "{feed.tenant}" SET {setting} = {first_epoch}')
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize(
+    "uses_gateway",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(reason="W20", raises=AssertionError, strict=True)
+        ),
+    ],
+)
+def test_later_direct_subscriber_repeats_no_unconfirmed_change(warehouse, feed, uses_gateway):
+    """An earlier copy of the slot simulates a confirmation that the server has not received."""
+    with subscribe(warehouse, feed):
+        feed.move_tenant("db-1")
+    feed.name = next(_names)
+    with connect_to_server(feed.cluster, "db-1", feed.tenant) as connection:
+        direct_url = f"postgresql://warehouse:secret@127.0.0.1:{connection.info.port}/{feed.tenant}"
+        subscription = Subscription(warehouse, feed, direct_url, "streaming = on")
+        earlier_slot = f"{feed.name}_earlier"
+        query = "SELECT pg_copy_logical_replication_slot(%s, %s)"
+        connection.execute(query, [feed.name, earlier_slot])
+        feed.insert_rows()
+        subscription.assert_has_each_row_once()
+        subscription.alter("DISABLE")
+        query = "SELECT NOT active FROM pg_replication_slots WHERE slot_name = %s"
+        wait_until(lambda: fetch_value(connection, query, feed.name), "its slot is inactive")
+        connection.execute("SELECT pg_drop_replication_slot(%s)", [feed.name])
+    subscription.alter(f"SET (slot_name = {earlier_slot})")
+    subscription.alter(f"CONNECTION {quote_literal(feed.url if uses_gateway else direct_url)}")
+    subscription.alter("ENABLE")
+    feed.insert_rows()
+    try:
+        subscription.assert_has_each_row_once()
+    finally:
+        subscription.run_statement(f"DROP SUBSCRIPTION {feed.name}")

@@ -131,6 +131,19 @@ def test_user_database_makes_the_server_durable(create_cluster):
 
 
 @pytest.mark.extended
+@pytest.mark.xfail(reason="L23", raises=AssertionError, strict=True)
+def test_role_that_is_created_with_fsync_off_survives_a_restart(create_cluster):
+    with run_cluster(create_cluster) as cluster:
+        enter_unsynced(cluster)
+        with connect_to_server(cluster, TARGET) as connection:
+            connection.execute("CREATE ROLE monitoring")
+        list_instances(cluster, TARGET)[0].restart()
+        cluster.start()
+        with connect_to_server(cluster, TARGET) as connection:
+            assert fetch_value(connection, "SELECT to_regrole('monitoring') IS NOT NULL")
+
+
+@pytest.mark.extended
 @pytest.mark.parametrize("obstacle", ["role", "setting"])
 def test_server_stages_with_fsync_on(create_cluster, obstacle):
     overrides = {"postgres": {"parameters": {"fsync": "on"}}} if obstacle == "setting" else {}

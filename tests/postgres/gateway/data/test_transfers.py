@@ -179,6 +179,17 @@ def test_function_that_is_created_after_a_transfer_is_scanned(proxy):
     assert fetch_value(client, READ_USER) == "42"
 
 
+@pytest.mark.xfail(reason="W21", raises=AssertionError, strict=True)
+def test_setting_of_a_function_that_a_direct_client_has_created_and_dropped_is_not_lost(proxy):
+    tenant, client = connect_session(proxy)
+    proxy.execute_on_server(create_function(f"PERFORM {SET_USER}"), database=tenant)
+    client.execute("SELECT log_in('')")
+    proxy.execute_on_server("DROP FUNCTION log_in", database=tenant)
+    proxy.transfer_sessions(tenant)
+    with contextlib.suppress(psycopg.errors.AdminShutdown):
+        assert fetch_value(client, READ_USER) == "42"
+
+
 @pytest.mark.parametrize("is_created_later", [False, True])
 @pytest.mark.parametrize("is_computed", [False, True])
 def test_function_that_another_client_has_dropped_still_counts(
@@ -322,6 +333,29 @@ def test_statement_keeps_its_backend_after_a_change_of_its_encoding(proxy, pool_
     assert (client.read_until(), client.read_until()) == ("1Z", "CSZ")
     proxy.transfer_sessions(tenant)
     assert client.read_until() == "E(57P01)"
+
+
+@pytest.mark.parametrize(
+    "mode",
+    [
+        "session",
+        pytest.param(
+            "transaction",
+            marks=pytest.mark.xfail(
+                reason="W22", raises=psycopg.errors.DuplicatePreparedStatement, strict=True
+            ),
+        ),
+    ],
+)
+def test_statement_that_a_function_has_deallocated_is_not_restored(proxy, mode):
+    tenant = proxy.create_tenant(mode)
+    proxy.execute_on_server(create_function("DEALLOCATE plan"), database=tenant)
+    client = proxy.connect(tenant)
+    client.execute("PREPARE plan AS SELECT 1")
+    client.execute("SELECT log_in('')")
+    proxy.transfer_sessions(tenant)
+    client.execute("PREPARE plan AS SELECT 2")
+    assert fetch_value(client, "EXECUTE plan") == 2
 
 
 def test_changed_result_type_fails_before_the_statement_runs(proxy, pool_mode):
