@@ -24,6 +24,7 @@ from tenantshift.postgres.instance.settings import (
     WalState,
 )
 from tenantshift.postgres.sql.wal_positions import format_lsn
+from tests.model.search import can_recover
 
 NAMES = "ABCDE"
 SYSTEM_IDENTIFIER = 1
@@ -164,19 +165,7 @@ class PromotionModel:
 
         An operator must decide if a page check fails on the only instance that has the WAL.
         """
-        parents, stack = {start: None}, [start]
-        while stack:
-            state = stack.pop()
-            if state in self._recoverable_states or self._is_settled(state):
-                while state:
-                    self._recoverable_states.add(state)
-                    state = parents[state]
-                return True
-            for label, successor in self.generate_steps(state):
-                if label.partition(" ")[0] not in self.event_kinds and successor not in parents:
-                    parents[successor] = state
-                    stack.append(successor)
-        return False
+        return can_recover(self, start, self._is_settled, self._recoverable_states)
 
     def _is_settled(self, state):
         statuses = self._list_statuses(state)

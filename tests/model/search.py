@@ -54,6 +54,26 @@ def search_schedule(model, schedule: Schedule) -> SearchResult:
     return SearchResult(len(parents), [])
 
 
+def can_recover(model, start, is_recovered, recoverable_states: set) -> bool:
+    """Return whether steps without an event lead from `start` to a state that `is_recovered`.
+
+    `recoverable_states` caches the states on each such path.
+    """
+    parents, stack = {start: None}, [start]
+    while stack:
+        state = stack.pop()
+        if state in recoverable_states or is_recovered(state):
+            while state:
+                recoverable_states.add(state)
+                state = parents[state]
+            return True
+        for label, successor in model.generate_steps(state):
+            if label.partition(" ")[0] not in model.event_kinds and successor not in parents:
+                parents[successor] = state
+                stack.append(successor)
+    return False
+
+
 def _trace_labels(parents, node) -> list[str]:
     labels = []
     while parent := parents[node]:

@@ -23,6 +23,7 @@ from tenantshift.postgres.instance.sync_recovery import (
     may_seal,
 )
 from tenantshift.postgres.state.sync_phases import SyncMarker, SyncPhase
+from tests.model.search import can_recover
 
 NAMES = "ABC"
 SEALED_MARKER = SyncMarker(1, SyncPhase.SEALED, 1, None)
@@ -94,6 +95,11 @@ def is_running(disk):
     return disk.ledger is not None and disk.phase is not SyncPhase.SEALED
 
 
+def is_serving_or_erased(state):
+    is_serving = all(is_running(disk) and disk.ledger is Ledger.ACTIVATED for disk in state.disks)
+    return is_serving or all(disk.is_replaced for disk in state.disks)
+
+
 class SyncModel:
     event_kinds = ("power_loss", "empty_disk", "old_disk")
 
@@ -126,21 +132,7 @@ class SyncModel:
 
     def _can_recover(self, start):
         """Returns whether the server gets a tenant on all instances, or is erased on all."""
-        parents, stack = {start: None}, [start]
-        while stack:
-            state = stack.pop()
-            is_serving = all(is_running(d) and d.ledger is Ledger.ACTIVATED for d in state.disks)
-            is_erased = all(disk.is_replaced for disk in state.disks)
-            if is_serving or is_erased or state in self._recoverable_states:
-                while state:
-                    self._recoverable_states.add(state)
-                    state = parents[state]
-                return True
-            for label, successor in self.generate_steps(state):
-                if label.partition(" ")[0] not in self.event_kinds and successor not in parents:
-                    parents[successor] = state
-                    stack.append(successor)
-        return False
+        return can_recover(self, start, is_serving_or_erased, self._recoverable_states)
 
     def generate_steps(self, state):
         steps = list(self._generate_agent_steps(state))
