@@ -97,6 +97,6 @@ MaxDrainingOption = Annotated[
     typer.Option(
         metavar="N",
         min=1,
-        help="Servers draining or sealed at once. Default: up to 2 more than --max-unavailable.",
+        help="Servers draining or sealed at once. Default: by the fleet's size and spares.",
     ),
 ]
