@@ -56,14 +56,14 @@ def add_staging(run_schedule):
             block_cutovers(is_blocked),
             mock.patch.object(staged_moves, "INTERVALS_PER_DEADLINE", 2000),
         ):
-            operator = asyncio.create_task(_operate(fleet, end_time))
+            operator = asyncio.create_task(_send_random_commands(fleet, end_time))
             await run_schedule(fleet)
             operator.result() if operator.done() else operator.cancel()
 
     return run_with_staging
 
 
-async def _operate(fleet, end_time):
+async def _send_random_commands(fleet, end_time):
     while True:
         is_ending = fleet.loop.time() > end_time
         command = _end_staged_moves if is_ending else _send_command

@@ -209,18 +209,19 @@ STAGING_FAILPOINTS = [
 ]
 
 
-def inject_faults(region, list_victims):
-    """Cut the power of `list_victims(node)` once at each failpoint. Return those not reached."""
+def inject_faults(region, list_faulted_nodes):
+    """Cut the power of `list_faulted_nodes(node)` once at each failpoint. Return those unused."""
     remaining = set(STAGING_FAILPOINTS)
 
-    context = contextvars.copy_context()  # A callback in a victim's context would die with it.
+    # A power loss cancels the callbacks in its node's context.
+    context = contextvars.copy_context()
 
     def handle_failpoint(node, name):
         if name in remaining:
             remaining.remove(name)
-            for victim in list_victims(node):
-                region.loop.call_later(1, victim.start, context=context)
-                victim.cut_power()
+            for faulted_node in list_faulted_nodes(node):
+                region.loop.call_later(1, faulted_node.start, context=context)
+                faulted_node.cut_power()
 
     region.handle_failpoint = handle_failpoint
     return remaining

@@ -167,12 +167,12 @@ async def test_idle_staged_moves_cause_no_requests_and_do_not_enlarge_the_capaci
     await region.wait_for("region_admin.get_region", problems=[])
 
 
-@pytest.mark.parametrize("victim", ["orchestrator", "db-0", "db-1", "catalog"])
+@pytest.mark.parametrize("node_name", ["orchestrator", "db-0", "db-1", "catalog"])
 @pytest.mark.parametrize("failpoint", STAGING_FAILPOINTS)
 @simulate
-async def test_power_loss_at_each_step_keeps_the_move(region, failpoint, victim):
+async def test_power_loss_at_each_step_keeps_the_move(region, failpoint, node_name):
     def cut_power(_):
-        for node in region.get_nodes(victim):
+        for node in region.get_nodes(node_name):
             node.cut_power()
             region.fleet.loop.call_later(3, node.start, context=contextvars.Context())
 

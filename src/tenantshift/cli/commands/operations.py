@@ -212,7 +212,7 @@ def _select_servers(
 
 
 def _print_server_blockers(session: CommandSession, specs: RegionalSpecs) -> None:
-    """This only warns. A refusal is left to the submission, which may attach to an open rebuild."""
+    """Print only warnings. The submission reports a refusal, or attaches to an open rebuild."""
     for client, spec in specs.items():
         with contextlib.suppress(TenantshiftError):
             path, deadline = "/v1/server-blockers", time.monotonic()

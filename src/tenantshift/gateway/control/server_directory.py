@@ -30,7 +30,7 @@ class _StoredServers(Struct):
     primary_orders: dict[str, tuple[int, int, int]] = {}
     """By server: its incarnation, and the greatest `PrimaryIdentity.order` seen in it."""
     gateway_times: dict[str, float] = {}
-    """By SQL address: when this gateway first had that one in its list."""
+    """By the SQL address of a gateway: the time at which this gateway first listed it."""
     format_version: int = FORMAT_VERSION
 
 

@@ -129,7 +129,7 @@ class ServerBudget:
                     chosen, chosen_count = pool, count
         return chosen
 
-    def has_deprived_tenant(self, tenant: str) -> bool:
+    def should_release_backend(self, tenant: str) -> bool:
         """Return whether a backend of `tenant` should go to a waiting tenant that has fewer."""
         own_count = self._tenant_counts[tenant]
         for pool in self.waiting_pools:
@@ -234,7 +234,7 @@ class Pool:
             if self.waiters and (
                 age_seconds < MIN_BACKEND_AGE_SECONDS
                 or len(budget.waiting_pools) == 1
-                or not budget.has_deprived_tenant(self.target.tenant)
+                or not budget.should_release_backend(self.target.tenant)
             ):
                 self.serve_first_waiter()
             if backend.is_pooled:

@@ -32,7 +32,7 @@ _DISCARD_ALL = (
     + build_message(BIND, bytes(8))
     + build_message(EXECUTE, bytes(5))
 )
-"""It commits by itself. Without a Sync, its replies share one packet with the next Query's."""
+"""`DISCARD ALL` commits without a Sync, so its replies share one packet with the next Query's."""
 _draw_uniformly = random.SystemRandom().uniform
 _FAULT_PREFIXES = ("08", "53", "57P", "58")  # connection, resources, shutdown, system
 

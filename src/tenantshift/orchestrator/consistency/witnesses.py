@@ -139,7 +139,7 @@ def _is_witness(server: ServerRecord) -> bool:
 
 
 def _has_deleted(server: ServerRecord, deletion: DeletionEvidence) -> bool:
-    """That ledger is no witness, because the evidence is needed when its disk is old."""
+    """The deleting server is no witness, because the evidence is needed when its disk is old."""
     return (server.name, server.incarnation) == (deletion.server, deletion.incarnation)
 
 

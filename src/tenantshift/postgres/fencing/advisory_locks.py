@@ -82,7 +82,7 @@ class AdvisoryLocks:
         return {LockHolder(*row) for row in rows}
 
     async def read_lock_state(self) -> LockState:
-        """This takes one query, because it prolongs the write pause."""
+        """Read the state in one query, because each round trip prolongs the write pause."""
         query = _STATE_QUERY.format(started_before="'infinity'", **self._literals)
         rows = await self._server.fetch_rows(query)
         return LockState(

@@ -256,7 +256,7 @@ async def _wait_for_unsynced_ledger(session: SqlSession, incarnation: int) -> No
 
 
 async def _run_restartpoint(session: SqlSession, checkpoint_lsn: int) -> None:
-    """Otherwise a standby would later sync each file, beside live tenants."""
+    """Discard a standby's queued sync requests, which it would later run beside live tenants."""
     query = "SELECT (pg_last_wal_replay_lsn() - '0/0')::bigint WHERE pg_is_in_recovery()"
     deadline, replay_lsn = 0.0, None
     while rows := await session.fetch_rows(query):

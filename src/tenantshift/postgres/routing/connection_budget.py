@@ -51,7 +51,7 @@ class ConnectionBudget:
         self._storage_lock = asyncio.Lock()
         self._reported_pids: dict[int, list[int]] = {}  # by process ID
         self._possible_pids: dict[int, set[int]] = {}
-        """By the ID of an expired process: the backends that may be its."""
+        """By the ID of an expired process: the PIDs of the backends that may belong to it."""
 
     async def renew_quota(self, request: RenewQuota) -> QuotaGrant:
         server = self._server

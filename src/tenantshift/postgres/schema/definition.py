@@ -78,7 +78,7 @@ class SchemaDefinition(Struct, frozen=True):
 
 
 def is_plain_role_name(name: str) -> bool:
-    """Such a name has one spelling in every encoding, also inside a literal."""
+    """Return whether `name` has one spelling in every encoding, also inside a literal."""
     return bool(_PLAIN_NAME.fullmatch(name))
 
 

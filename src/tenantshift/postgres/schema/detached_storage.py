@@ -15,7 +15,7 @@ from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.session import SqlSession
 
 MissingValues = dict[str, dict[str, str]]
-"""By table and column, an array with the value that rows have which are older than the column."""
+"""By table and column: a one-element array with the value of rows that predate the column."""
 
 _QUOTED_NAME = """concat('"', replace(nspname::text, '"', '""'), '"."',
     replace(relname::text, '"', '""'), '"')"""

@@ -137,7 +137,7 @@ def _format_value(column: str, type_name: str) -> str:
 
 
 def _build_catalog_query(catalog: str, columns: list[list[str]], primary_key: str | None) -> str:
-    """Its row has a hash of the values, the objects' OIDs, all OID columns and the expressions.
+    """Return a query for a hash of the values, the OIDs, all OID columns and the expressions.
 
     A row that `initdb` has written is the same in all databases, so only its key is hashed.
     """

@@ -59,9 +59,9 @@ class TableShape(NamedTuple):
 
 class TableChanges(NamedTuple):
     altered_names: set[str]
-    """These are new, or all of their rows must be compared."""
+    """The tables that are new, or all of whose rows must be compared."""
     extended_names: set[str]
-    """These have further columns, which have one value in all rows that have not changed."""
+    """The tables with added columns, which have one value in all rows that have not changed."""
 
 
 async def read_table_shapes(session: SqlSession) -> dict[str, TableShape]:

@@ -432,7 +432,7 @@ class ImportDatabase:
         return min(fair_count, useful_count, MAX_SESSION_COUNT)
 
     async def _open_sessions(self) -> None:
-        """Then give the database its properties, which also blocks other sessions."""
+        """Open the sessions, then set the database's properties, which blocks other sessions."""
         server, step = self._server, self._first_step
         properties = step.properties
 

@@ -26,7 +26,7 @@ RANGES_PER_QUERY = 64
 MAX_ROW_BYTES = 8192
 """A larger row is read separately, which bounds the size of a range's value."""
 MAX_BYTES_PER_PAGE = 10_000
-"""With TOAST. A table with more has wide rows, and its COPY is not limited by their number."""
+"""Maximum bytes for each heap page, TOAST included. Above it, the row count does not limit COPY."""
 
 _SETTINGS = (
     RANGE_SETTINGS

@@ -76,7 +76,7 @@ class TableReconciler:
     async def _find_different_tables(
         self, tables: Sequence[SqlTable]
     ) -> tuple[list[SqlTable], set[str]]:
-        """Also return the `target_name` of those that have a page on the target."""
+        """Return the tables that differ, and the `target_name` of all with a target page."""
         await self._sender.add_step(ListFilledTables(_LIST_SUBJECT, [t.name for t in tables]))
         self._sender.expect_result(_LIST_SUBJECT, None)
         flags = (await self._sender.verify_results())[_LIST_SUBJECT]

@@ -317,7 +317,7 @@ class RoundCopier:
                 self.stream.discard_snapshot()
 
     async def _read_catalogs(self, is_first_copy: bool) -> _Catalogs:
-        """This precedes the rows, because later DDL would change what PostgreSQL prints.
+        """Read the catalogs before the rows, because later DDL changes what PostgreSQL prints.
 
         `is_first_copy` says that the round neither follows nor precedes another one.
         """

@@ -141,7 +141,7 @@ def build_page_condition(pages: range) -> str:
 
 
 def build_range_condition(table: SqlTable, pages: range) -> str:
-    """For the source, where a rewrite would move rows across the boundaries of the ranges."""
+    """Return the source's condition. It checks the file, because a rewrite moves rows."""
     return f"{build_page_condition(pages)} AND {build_file_condition(table)}"
 
 

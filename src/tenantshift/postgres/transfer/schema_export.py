@@ -231,7 +231,7 @@ class SchemaExport:
         await check_no_concurrent_ddl(self._server, self._database)
 
     async def plan_upgrade(self, target_version: int) -> tuple[UpgradePlan, TextSampler]:
-        """It reads the newest catalogs, so each later change needs another plan."""
+        """Plan from the newest catalogs. Each later schema change needs another plan."""
         assert self._dumping is not None
         await asyncio.shield(self._dumping)
         settings = self._properties.collect_settings(self._roles.roles)

@@ -124,7 +124,7 @@ class TargetWriter:
         self._follows_interruption = state is ImportState.INTERRUPTED
         self._builder.has_suspended_indexes = self._follows_interruption
         self.undo_statements: list[str] | None = None
-        """They reverse the catalog changes of any unfinished round. None if that is impossible."""
+        """The statements that reverse an unfinished round's catalog changes. None if none can."""
         self._reset_round()
 
     def _reset_round(self) -> None:

@@ -199,7 +199,7 @@ class FaultHarness:
         return recording, results
 
     @contextlib.contextmanager
-    def _choose_moment(
+    def _wait_for_fault_point(
         self,
         injector: FaultInjector,
         rebuild: RollingRebuild,
@@ -230,7 +230,7 @@ class FaultHarness:
         step: StagingStep | None,
     ) -> FaultResult:
         with contextlib.ExitStack() as active_faults:
-            with self._choose_moment(injector, rebuild, fault, role, step) as process:
+            with self._wait_for_fault_point(injector, rebuild, fault, role, step) as process:
                 initial_servers = self._cluster.get_servers()
                 overlapping_faults = self._choose_overlapping_faults(process)
                 active_faults.enter_context(injector.inject_fault(fault, process))

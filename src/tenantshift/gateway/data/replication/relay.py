@@ -174,7 +174,7 @@ class _Relay:
     async def _start_stream(
         self, upstream: Upstream, start: StartCommand
     ) -> tuple[StreamTranslator, bool]:
-        """Also return whether the slot can move. A temporary one ends with its WAL sender."""
+        """Return the translator, and whether the slot can move. A temporary slot cannot."""
         rows = await upstream.backend.run_queries(_SLOT_QUERY % start.slot)
         plugin, is_temporary, wal_end = parse_data_row(rows[0]) if rows else (b"", b"t", b"")
         lsn = upstream.positions.to_server(start.lsn)
