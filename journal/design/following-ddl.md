@@ -48,6 +48,19 @@ Everything that PostgreSQL prints from its newest catalogs is read before the ro
 broke migrations with a `lock_timeout` of 200 ms, as a test showed. Now it cancels the statement, and the reader repeats it. So each statement's result is buffered, and a large table is read and hashed in parts
 without a lock between them. `CREATE INDEX CONCURRENTLY` waits for the snapshot itself, and still ends the transfer if a round lasts over 0.1 s.
 
+## Results
+
+`benchmarks.postgres.migrating_tenant` moves 5 GB from version 15 to 18 on tmpfs, under 200 updates a second. Every 5 s the application creates and drops a table, adds a column
+with a default to the largest table, or builds a partial index on it. Each row is one run, whose rows and schema were checked.
+
+| Machine | Migrations | Seconds | Rounds that followed a change | Longest `ALTER TABLE` | Longest write |
+|---|---|---|---|---|---|
+| 8 quiet cores | None | 50 | | | 100 ms |
+| The same | 11 | 59 | 4 | 77 ms | 747 ms |
+| 4 cores shared with other tests | 23 | 134 | 4 | 127 ms | 3.6 s |
+
+The longest write includes the wait for the application's own `CREATE INDEX`, which was not measured apart.
+
 ## Faults found while building it
 
 - `NOT IN` over the indexes' files had a NULL for a partitioned index. No new index was suspended, and it stayed empty and valid. The inventory cannot see that. `amcheck` in the test did.

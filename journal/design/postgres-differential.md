@@ -16,7 +16,7 @@ write, queries with index scans forced on and off, statements that must fail, lo
 - The reference stays on the source's version, so a change between versions counts as a difference.
 - The tenant's functions write a marker file if they find themselves running as a superuser.
 - Writers keep their PgBouncer connections, and a type OID that changes under one is a difference.
-- Some seeds run DDL during the move. Such a move may be refused once, and is then repeated.
+- Some seeds run DDL during the move.
 
 ## Results
 
@@ -33,6 +33,27 @@ at a time, because a small idle `stream` move scans instead of waiting for a slo
 
 A review after the third run [found two more faults](postgres-assumptions.md), in `regtype` values that name a table and in the statistics of
 hash indexes on expressions.
+
+## Migrations, interruptions and staged copies
+
+From seed 2,000,000, each writer also runs up to five random migrations on its own tables, and the agents' sessions are terminated, or the agents killed.
+`--staged` moves four tenants in one drain. The schemas are compared too. PostgreSQL itself is not restarted, because a writer could not know its last outcome.
+
+At first the disturbances began with the move. On a busy machine nearly all of them then preceded the first copy, and only 1 of 30 moves followed a migration.
+Now most wait until the target has the schema. Those first 32 seeds found that a terminated `psql` rolled the move back.
+
+| Versions | Seeds | Writes | Migrations | Interruptions |
+|---|---|---|---|---|
+| 15→18 | 159 | 296,000 | 452 | 69 |
+| 17→18 | 157 | 191,000 | 454 | 62 |
+| 15→18, staged | 56 | 191,000 | 270 | 36 |
+
+All 372 moved at the first attempt, on four successive commits. The planned 1,000 were not reached. Four seeds reported a difference, and each was the test's:
+two compared privileges that depend on the order of two writers, and in two the target had statistics for an added column, which the source still lacked.
+In the last 197 moves, the target made 101 patches, and found no patch 36 times. A quarter of the families have an array constant that prevents one.
+
+Two wrong answers of the same code were found by a review with new inputs, and not by these seeds: a replaced function that only an index's function calls, and
+[an attribute of a composite type](following-ddl.md#faults-found-while-building-it).
 
 ## What it does not find
 

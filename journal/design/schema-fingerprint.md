@@ -58,6 +58,19 @@ The hash costs 150 ms in the backend and 50 in the agent, against 350 for an inv
 | An idle database is measured only if its directory has changed, or after 200 rows or 60 s. | From 17-20 measurements per move to 7 in each phase |
 | The target reuses the last answer about built-in names. | 37 ms to 7 |
 
+## Result
+
+The target of 4.5 CPU-s for a whole move is missed. `move_profile --tenant-count 24`, on 8 quiet cores and tmpfs, one run each, before the catch-up stopped sending its schema:
+
+| CPU-s for each tenant | Staging | Cutover | Sum | WAL |
+|---|---|---|---|---|
+| Equal schemas | 6.7 | 2.6 | 9.4 | 40 MB in 205,000 records |
+| Differing schemas | 8.8 | 3.2 | 12.0 | |
+
+A staged move reads every row a second time, and repeats each session's setup. With equal schemas, the target's backends take 3.4 s
+of staging, and the standby's replay 0.8 s. The source's backends take 1.3 s, and 1.5 s again in the cutover, mostly to hash rows, row versions and sequences.
+The first table is from another machine, so the two are not comparable.
+
 ## Index-only scans and catalog statistics
 
 A moved table had no visibility map, so an index-only scan read 7,995 buffers instead of 11 until autovacuum arrived.
