@@ -105,7 +105,7 @@ libpq 17 reported each TLS cancel request as failed, because the shared TLS tran
 
 These are the first measurements. [A later entry](gateway-speed.md) has the tuning, and `postgres.gateway` has replaced this benchmark.
 
-`python -m benchmarks.postgres.pooled_reads --replica-count 1`: a real fleet, PostgreSQL 15, loopback without TLS, three alternating runs of 3 s.
+`python -m benchmarks.postgres.pooled_reads --replica-count 1`, which `benchmarks.postgres.gateway` has since replaced: a real fleet, PostgreSQL 15, loopback without TLS, three alternating runs of 3 s.
 pgbench, the server and the proxy shared three cores of a VM whose load average was 110 to 135, so only the ratios of CPU time mean much.
 
 | Queries per CPU-second of the proxy | `session` | `transaction` | PgBouncer 1.18, `transaction` |

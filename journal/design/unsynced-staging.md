@@ -59,7 +59,7 @@ The rule was written first, but the model came after the first implementation, w
 - A restart in `recorded` or `synced` seemed harmless, because those files are intact. But an old disk with such a marker then caught up, tenants included, and stayed sealable. A second old disk, months later, would have erased the server. Now every open phase seals at a restart.
 - A replaced instance had data and no marker, so it neither sealed nor showed that the damaged disk was old. The server stayed down. Now each peer that cannot seal keeps the server.
 
-One outage remains, without a loss. If one of three instances is replaced, and the others are damaged before the agent has recorded the state on it (within 2 s of its clone, or
+One outage remains, without a loss (O38). If one of three instances is replaced, and the others are damaged before the agent has recorded the state on it (within 2 s of its clone, or
 after step 5), only the clone keeps its data. Its promotion waits for an operator, as after any loss of two disks.
 
 ## Tests with real power losses

@@ -42,7 +42,7 @@
 - [pgcopy-18: A superuser's table with a function index never moved](pgcopy-18-superuser-table-grants.md)
 - [A patched template kept a dropped table's OID](pgcopy-19-oid-array-constants.md)
 - [pgcopy-20: A rewrite during a round caused a duplicate key](pgcopy-20-rewrite-during-round.md)
-- [pool-reset: asyncpg raised an error after a successful commit (partly open)](pool-reset-after-commit.md)
+- [pool-reset: asyncpg raised an error after a successful commit](pool-reset-after-commit.md)
 - [private-type-schema: A superuser's table with a type in a private schema never moved](private-type-schema.md)
 - [A move rounded seg values](reports-1-lossy-extension-text.md)
 - [schema-1: A geography with an SRID other than 4326 no longer moved](schema-1-emptied-reference-systems.md)

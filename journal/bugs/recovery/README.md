@@ -42,7 +42,7 @@
 - [Restores, webhooks, removals and revocations that did the wrong thing](small-operator-mistakes.md)
 - [tools-1: `catalog restore` brought back maintenance windows that were cleared](tools-1-restored-windows.md)
 - [tools-2: After a catalog recovery, a repeated deletion erased a later tenant of that name](tools-2-namesake-after-a-recovery.md)
-- [tools-3: After `catalog restore`, a member from before a rebuild stops its server (open)](tools-3-restore-before-start.md)
-- [tools-6: A released tenant returns with its data from before a move (open)](tools-6-released-tenant-returns.md)
+- [tools-3: After `catalog restore`, a member from before a rebuild stops its server](tools-3-restore-before-start.md)
+- [tools-6: A released tenant returns with its data from before a move](tools-6-released-tenant-returns.md)
 - [witness-1: A returning server's old deletion removed a live tenant of that name](witness-1-deletion-removes-a-namesake.md)
 - [witness-2: `declare-lost` gave advice that did not apply](witness-2-advice-for-an-instance-without-logins.md)

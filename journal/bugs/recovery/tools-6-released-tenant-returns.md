@@ -1,4 +1,4 @@
-# tools-6: A released tenant returns with its data from before a move (open)
+# tools-6: A released tenant returns with its data from before a move
 
 **Found by** the tester of the operator's tools, a model. A tenant moved from db-0 to db-1 and was released. The catalog was lost while db-0 was down,
 a current backup was restored, and db-0 was recovered to before the move. The old copy was routed and took writes, and `status` and `audit` were clean.
