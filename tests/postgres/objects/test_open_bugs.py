@@ -34,3 +34,12 @@ def test_session_can_be_reset_after_a_cutover(servers):
         connection.execute("INSERT INTO item VALUES (1)")
         pair.assert_move_succeeds("dump")
         connection.execute("RESET ALL")
+
+
+@pytest.mark.xfail(reason="M18", strict=True, raises=AssertionError)
+def test_view_whose_composite_constant_names_a_later_table_moves(servers):
+    case = """-- setup
+    CREATE TYPE reference AS (relation regclass);
+    CREATE TABLE later_table (id int);
+    CREATE VIEW earlier_view AS SELECT '(later_table)'::reference AS value"""
+    DatabasePair(servers, parse_case(case)).assert_move_succeeds("dump")
