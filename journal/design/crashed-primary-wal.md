@@ -64,7 +64,7 @@ Three cases remain, in which no standby is on the primary's history within its r
 `experiments/stock_postgres.py` runs `DELETE` and `VACUUM` after a checkpoint, crashes the server, and zeroes those records. On versions 15 and 18, the server then starts
 with 0 of the table's 10,000 rows, although no WAL deletes them. A server with `replica_count = 1` has always had that behaviour.
 
-**In the last case, no rule can do better.** Take a standby that has the 10,000 rows, and is behind the retained WAL.
+**In the last case, the only safer rule waits for an operator, also when the primary is intact.** Take a standby that has the 10,000 rows, and is behind the retained WAL.
 
 - In one run, the `DELETE` and `VACUUM` precede the last checkpoint and commit, their WAL is removed, and the standby then returns with an old disk. Only the primary has those commits.
 - In the other, the standby is only absent. The same statements follow the last checkpoint, and damage zeroes their records.

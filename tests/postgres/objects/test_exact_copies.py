@@ -113,11 +113,12 @@ def test_migration_under_a_read_view_succeeds_and_crashes_no_server(servers, ver
     pair.assert_equal_on_source_version(versions)
 
 
-def test_read_view_of_a_dropped_table_breaks_no_catalog_query(servers):
+def test_read_view_of_a_dropped_table_breaks_no_catalog_query(servers, versions):
     pair = create_pair(servers, SECURED_TABLE.format("issue"))
     with pair.pause_before_freeze("dump") as operation_id:
         pair.write_to_both("DROP TABLE issue\nSELECT max(definition) FROM pg_views")
     assert pair.finish_move(operation_id)["phase"] == "succeeded"
+    pair.assert_equal_on_source_version(versions)
 
 
 @pytest.mark.parametrize("strategy", ["dump", "stream"])

@@ -42,7 +42,7 @@ def server_parameters():
     return {"max_locks_per_transaction": "10"}
 
 
-def test_migration_succeeds_although_the_agent_of_its_move_is_paused(servers):
+def test_migration_succeeds_although_the_agent_of_its_move_is_paused(servers, versions):
     pair = DatabasePair(servers, MIGRATION_CASE)
     agent = servers.cluster.get_primary(SOURCE)
     with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as migration:
@@ -51,7 +51,9 @@ def test_migration_succeeds_although_the_agent_of_its_move_is_paused(servers):
         wait_until(lambda: migration.execute(LONG_WAIT_QUERY).rowcount, "pg_dump waits")
         with agent.keep_paused():
             migration.execute("ALTER TABLE account ADD note text; COMMIT")
+    pair.write_to_reference("ALTER TABLE issue ADD note text; ALTER TABLE account ADD note text")
     assert pair.finish_move(operation_id)["phase"] == "succeeded"
+    pair.assert_equal_on_source_version(versions)
 
 
 def test_migration_succeeds_during_a_dry_run(servers):
@@ -72,7 +74,7 @@ def test_migration_succeeds_during_a_dry_run(servers):
 @pytest.mark.parametrize(
     "lock_timeout", ["30s", pytest.param("1ms", marks=pytest.mark.xfail(reason="drivers-7"))]
 )
-def test_concurrent_index_build_does_not_wait_for_the_first_round(servers, lock_timeout):
+def test_concurrent_index_build_does_not_wait_for_the_first_round(servers, versions, lock_timeout):
     pair = DatabasePair(servers, MIGRATION_CASE)
     with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as batch:
         batch.execute("BEGIN; LOCK account")
@@ -87,6 +89,8 @@ def test_concurrent_index_build_does_not_wait_for_the_first_round(servers, lock_
             is_built = fetch_value(migration, query)
     phase = pair.finish_move(operation_id)["phase"]
     assert is_built and phase == "succeeded"
+    pair.write_to_reference("CREATE INDEX ON issue (id)")
+    pair.assert_equal_on_source_version(versions)
 
 
 @contextmanager
@@ -101,7 +105,7 @@ def block_schema_dump(servers, pair, strategy):
         yield operation_id
 
 
-def test_migration_with_a_short_lock_timeout_ends_the_first_round(servers):
+def test_migration_with_a_short_lock_timeout_ends_the_first_round(servers, versions):
     pair = DatabasePair(servers, MIGRATION_CASE)
 
     def try_migration():  # A busy machine can delay one poll beyond the timeout.
@@ -113,7 +117,9 @@ def test_migration_with_a_short_lock_timeout_ends_the_first_round(servers):
         open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as migration,
     ):
         wait_until(try_migration, "the migration succeeds")
+    pair.write_to_reference("ALTER TABLE account ADD n int")
     assert pair.finish_move(operation_id)["phase"] == "succeeded"
+    pair.assert_equal_on_source_version(versions)
 
 
 def test_move_yields_within_the_timeouts_of_a_migration_role(servers):
