@@ -21,7 +21,7 @@ No way of pausing fixes every case. A coordinator that prepares each transaction
 prepared transaction, however its statements are delayed. Independent clients, as in the test, would need a pooler that holds `BEGIN`
 and passes `COMMIT PREPARED`.
 
-**Test.** `test_tenant_with_steady_two_phase_commits_moves` in tests/postgres/known_issues/test_open_bugs.py, an expected failure.
+**Test.** `test_tenant_with_steady_two_phase_commits_moves` in tests/postgres/known_issues/test_open_bugs.py.
 `test_sessions_finish_their_two_phase_commits_before_a_cutover` in tests/postgres/cutover/test_dependent_sessions.py shows the fix.
 
 **Outcome.** The [gateway](../../design/gateway-data-plane.md) lets the statement after `PREPARE TRANSACTION` pass a pause in both pool modes, for 0.5 s.

@@ -34,7 +34,6 @@ def test_ddl_does_not_exceed_the_file_budget(create_cluster):
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(reason="cutover-4", raises=AssertionError)
 def test_tenant_with_steady_two_phase_commits_moves(create_cluster):
     postgres = {"parameters": {"max_prepared_transactions": "16"}}
     cluster = create_postgres_cluster(create_cluster, app_server_count=0, postgres=postgres)

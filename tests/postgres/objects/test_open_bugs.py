@@ -26,7 +26,6 @@ def test_migration_with_a_lower_deadlock_timeout_succeeds_during_a_move(servers)
     assert is_committed
 
 
-@pytest.mark.xfail(reason="pool-reset", strict=True, raises=psycopg.OperationalError)
 def test_session_can_be_reset_after_a_cutover(servers):
     pair = DatabasePair(servers, parse_case("-- setup\nCREATE TABLE item (id int)"))
     servers.cluster.run_json("tenant", "pool-mode", pair.tenant, "session")
