@@ -24,6 +24,12 @@ A round now copies about 70,000 updated rows a second. At 26,000 rows a second, 
 and the move takes 4.6 s with a longest write of 124 ms. The rest is the target's delete, insert and read-back of each row, in
 one session.
 
+**The 96 MB were a mistake.** On starved cores, an unlimited writer did not move in 420 s. We first blamed reading ahead for taking
+the event loop from the round, and limited it to half of the time; the move still did not end in 180 s. A profile then showed both of
+the source's agents decoding in turn. Writing 450,000 keys to SQLite had blocked the loop, most likely for long enough to be replaced,
+which started a new transfer. With 8 MB, the same writer moved in 56 s at a load average of 70, with a longest write of 288 ms. The limit on
+reading ahead stayed, and its own gain was not measured. The other figures here are from before both changes.
+
 ## The throttle
 
 If a tenant writes at `w` and rounds copy at `c`, each round is `w / c` times as long as the one before.

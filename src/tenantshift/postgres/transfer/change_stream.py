@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 import struct
+import time
 from collections import deque
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
@@ -233,7 +234,10 @@ class ChangeStream:
             while True:
                 if len(self._messages) < MIN_BUSY_MESSAGE_COUNT:
                     await asyncio.sleep(READ_AHEAD_INTERVAL_SECONDS)
+                started_at = time.monotonic()
                 self._parse_messages(parser, None)
+                # Under a backlog, each of the round's short steps would wait for one more batch.
+                await asyncio.sleep(time.monotonic() - started_at)
                 await self._receive_messages()
 
         self._deferred_changes = self._deferred_changes or ChangeSet(tables)

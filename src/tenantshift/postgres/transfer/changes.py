@@ -11,8 +11,8 @@ from tenantshift.postgres.schema.tables import SqlTable
 
 MAX_BATCH_ROWS = 5000
 MAX_BATCH_BYTES = 4 << 20
-MAX_MEMORY_BYTES = 96 << 20
-"""A larger set of changes moves to a temporary file."""
+MAX_MEMORY_BYTES = 8 << 20
+"""A larger set of changes moves to a temporary file. That blocks the event loop for 0.2 s."""
 ENTRY_BYTES = 100  # of memory, besides the text
 
 _SCHEMA = """
