@@ -46,3 +46,9 @@ at the moment of those disks, and X stays down. Y, Z, the catalog and the orches
 The command exists to end the wait in B, so it also ends it in A, where only X has W. No rule can serve W without X, and the most that one can do is to keep W when X returns.
 
 A second reader, a model, checked this argument. L14 is now [an assumption](../../docs/guarantees.md#faults-that-leave-no-evidence).
+
+## A damaged assignment on a member that missed a rebuild
+
+A simulated member was down with a corrupt `assignment` file while its server was drained and rebuilt. It could not show that its tenants preceded the new incarnation, so it
+refused to start, and the new incarnation waited for it until an operator acted. A member with peers now sets such a directory aside if its WAL header has an earlier incarnation.
+Nothing is erased, and the peers' intact assignments still refuse a catalog that they do not precede. A sole member refuses as before.

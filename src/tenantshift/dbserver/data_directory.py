@@ -48,6 +48,14 @@ class ForeignDataError(RefusedError):
     """The directory holds data that this member may neither serve nor erase."""
 
 
+def _has_peers_in_later_incarnation(assignment: ServerAssignment, header: WalHeader) -> bool:
+    """Whether a member whose stored assignment is damaged can leave the decision to its peers.
+
+    Their disks are intact, and an incarnation starts only once each member has accepted it.
+    """
+    return len(assignment.members) > 1 and header.incarnation < assignment.incarnation
+
+
 class DataDirectory:
     def __init__(self, disk: Disk, member: str, random: Random, wal_bytes: int) -> None:
         self._disk = disk
@@ -131,11 +139,13 @@ class DataDirectory:
 
     async def _replace_incarnation(self, assignment: ServerAssignment) -> None:
         """A directory with tenants may be a restored backup, or have missed a drain."""
-        stored = self.read_assignment()
+        stored, header = self.read_assignment(), self._read_header()
         if not self._has_tenants():
             await self._initialize(assignment)
         elif stored and assignment.is_successor_of(stored):
             await self.set_aside(assignment, f"incarnation-{stored.incarnation}")
+        elif not stored and header and _has_peers_in_later_incarnation(assignment, header):
+            await self.set_aside(assignment, f"incarnation-{header.incarnation}")
         else:
             origin = f"incarnation={stored.incarnation}" if stored else "an unknown incarnation"
             raise ForeignDataError(

@@ -125,3 +125,17 @@ def test_stale_assignments_are_ignored():
         assert merge_assignment(known, stale) == known
     recovered = replace(ASSIGNMENT, catalog=CatalogVersion("recovered", 1))
     assert merge_assignment(known, recovered) == replace(recovered, configuration=configuration)
+
+
+async def test_replica_with_a_damaged_assignment_sets_an_earlier_incarnation_aside(
+    tmp_path, copy_path
+):
+    (tmp_path / "assignment").write_bytes(b"damaged")
+    later = replace(ASSIGNMENT, incarnation=2)
+    with pytest.raises(ForeignDataError):  # A sole member has no peer that could refuse.
+        await open_directory(tmp_path).prepare_incarnation(later)
+    assert copy_path.exists()
+
+    await open_directory(tmp_path).prepare_incarnation(replace(later, members=("db-0", "db-1")))
+    assert not copy_path.exists()
+    assert [path for path in tmp_path.rglob("*") if "incarnation-1" in path.name]
