@@ -76,3 +76,103 @@ idle, because `pg_dump` waits for thousands of round trips. It now has 16.
   at once, so no request would have been checked. Now only the seconds around its cutover are left out.
 - The idle p99 depends more on the hosts than on the rebuild. While the gateway's VM lost half of its CPU time, it was 90 ms, and later 20 ms.
   That let `b920ad37` hold the guard in its run. The report now also compares with the servers that have no move at the same time.
+
+## After staging
+
+Commit `19717311`, with the same command, seed and kind of VMs as above, and the same reductions. One run. The hosts withheld 5% of the median
+VM's CPU time, and 21% of the worst one's.
+
+**The rebuild took 385 s instead of 984. The limit is still 62 s**, or 6 times less. Every tenant moved once.
+
+| Phase | Half, s | 90%, s | All, s | Median duration, s |
+|---|---|---|---|---|
+| Staging | 170 | 341 | 341 | 60 |
+| Sync | 172 | 342 | 342 | 1 |
+| Cutovers | 199 | 374 | 374 | 34 |
+| Conversion | 210 | 384 | 384 | 10 |
+| Deletions and checkpoint | 385 | 385 | 385 | 0.3 |
+
+With nine servers, the 90% is the last one. The run below has a real tail.
+
+| Single requests, ms | Median | p99 | Before the rebuild |
+|---|---|---|---|
+| Reads | 7 | 56 | 6; 207, with one stall |
+| Writes | 13 | 91 | 12; 372 |
+| Write pause, 432 moves | 184 | **607** | A probe's p99 without a move was 182. |
+| Staging one tenant; its catch-up | 9,300; 2,300 | | |
+
+In the 346 s until 90% of the moves had switched, as the mean of a primary and its standby:
+
+| The machine's server was | Share of the time | Computing | Sending | On disk | Stolen | Waiting | For what it waited |
+|---|---|---|---|---|---|---|---|
+| Without a move | 56% | 10% | 1% | 1% | 5% | 82% | Its turn: three spares allow three chains |
+| A target, staging | 13% | 53% | 3% | 0% | 6% | 38% | The primary is about 80% busy. The standby replays in one process. |
+| A source, staging | 13% | 22% | 2% | 1% | 6% | 69% | The target |
+| A target, cutovers | 8% | 20% | 1% | 1% | 5% | 72% | The source |
+| A source, cutovers | 8% | 30% | 2% | 1% | 9% | 58% | The queue of pauses, and round trips |
+| Being converted | 2% | 34% | 1% | 1% | 9% | 55% | `initdb` and two starts of Patroni |
+| All | 100% | 20% | 2% | 1% | 6% | 72% | |
+
+**Why the last was last.** It waited 282 s for the two servers before it in its chain, which took 141 s each against a median of 110. Its own fill was of ordinary length.
+
+The worst p99 ratio was 6.7 and the median 2.3. Against the servers that had no move at the same time they were 2.6 and 1.4, so the hosts cause
+much of it, but not all. **The latency guard does not hold reliably on separate disks**: of the 15 runs with two servers, it held in two.
+
+### What stands in the way
+
+| Per server of 48 tenants | Now, s | Limit, s | Measurement |
+|---|---|---|---|
+| Staging | 60 | 21 | The target's primary uses about 4 CPU-s per tenant on 4 cores. Its backends take 2.7: `COPY` and reading back 1.3, catalog queries 0.6, indexes 0.5, `CREATE DATABASE` 0.4 and statistics 0.4, as sampled. The agent takes 0.5, and the tunnel most of the rest. |
+| Cutovers | 31 | | A catch-up compares all rows: 1.7 CPU-s on the source and 0.8 on the target. Its last steps exclude other cutovers, for 0.5 to 0.6 s at a round trip of 2 to 3 ms. |
+| Conversion | 11 | | It does not shrink with fewer tenants, so it weighs 28 times as much here as on a real server. |
+
+**This is not yet a hardware limit**: a move costs 8.1 CPU-seconds against a floor of 2.1. With 13 cores for each server, on one machine, staging took 32 s and then the standby's
+replay needed up to 14 s more. So more cores would gain at most a quarter. The phases of one chain never overlap, although the source is 69% idle during staging and the
+target 72% during cutovers. Small schemas gain nothing over the script, because 48 cutovers alone take 17 to 30 s.
+
+## The steps between
+
+Seconds for one server of 48 tenants. Each row is one run, and the VMs differ by more than most changes, so only the large differences count.
+
+| Change | Staging | Sync | Cutovers | Note |
+|---|---|---|---|---|
+| Staging and chains, 2 cutovers at once | 67 | 3 | 77 | 11.9 CPU-s per move |
+| The same with `fsync` on | 99 | **200** | 150 | The sync waited for 240,000 `fsync` calls. It no longer waits for a checkpoint, and took 6 s. |
+| 6 cutovers at once | 68 | 5 | 70 | Each catch-up took 8.4 s instead of 3.3. |
+| Two new copies start at once, and catch-ups without the gate; cheaper comparisons | 65 | 1 | 49 | |
+| The same without exclusive cutovers (rejected) | 79 | | 97 | The median pause was 557 ms instead of 225. |
+| `FILE_COPY` and shorter catch-ups | 73 | 1 | 54 | 10.7 CPU-s |
+| The same, with catch-ups allowed to take 2 times as long instead of 1.25 (rejected) | 59 | 2 | 46 | Staging, which it cannot affect, gained as much. |
+| Overlapping the steps of a catch-up, and sending no unchanged schema | 60 | 1 | 31 | 8.1 CPU-s |
+
+The wrong guess was that catch-ups waited for the network. A trace of the agents' calls showed that each run held the source's gate for dumps, which admitted one at a time:
+1.4 s when it staged, and 1.0 s plus the exclusive cutover when it caught up. That equalled the rate of both phases. Opening the gate did not shorten staging, because the
+target's cores were the next limit, at nearly the same rate.
+
+## At the limits
+
+These ran on commit `4a7777f3`, with the rejected factor of 2.
+
+**45 servers and 15 spares** on 122 VMs, with 2,160 tenants and 50 requests/s for each server, took 576 s: 3.8 tenants/s and 1.02 moves per tenant, with no failed request.
+Each server was filled at 0.45 tenants/s, as with two servers, so the chains scale linearly this far.
+
+| Phase | Half, s | 90%, s | All, s | The last |
+|---|---|---|---|---|
+| Staging | 175 | 317 | 385 | Its host withheld 43% of the CPU time, so it took 122 s instead of 59. |
+| Cutovers | 216 | 349 | 425 | The same server |
+| Conversion | 227 | 363 | 436 | Its source |
+| Final refill, deletions and checkpoint | 574 | 575 | 576 | Every server waited for 52 more moves. |
+
+- The tail was one slow machine, for 73 s, and then the refill, for 131 s. The fleet had been balanced, and the refill left it 22% from the mean load. The three Zabbix runs show the same.
+  The suspect is the measured load: the pause probe adds 200 writes/s to one tenant, and seeding ends just before the campaign. That was not confirmed.
+- One gateway process was overloaded by 4,300 TLS clients and 2,250 requests/s: the median latency was 300 ms before the rebuild. Its profile had no hot spot. So this run says nothing about
+  the latency guards. `--gateway-count` was added for a repetition, which was not completed.
+
+**1,000 active Redmine tenants on one server** exceed its budget of 225 connections, so many requests start a backend, and that saturated the 4-core primary.
+
+- The first run stopped at 812 staged tenants with the disk 44% full, because staged bytes also counted as still to be written. That is fixed.
+- In the second, the target's agents changed roles while its primary did not answer. After 988 tenants, no move succeeded in the last 90 s of observation, and the other 12 had rolled back up to five times each, because
+  `ProvideAccess` timed out. The target was inspecting the grants of its databases. The likely cause is that each new login inspects every database with recent activity, under one lock. It is
+  open, as M19, and has no test yet.
+
+**One machine** is a poor stand-in for this job. With all loop devices on one disk, the target's `syncfs` raised the source's p99 9 times, and erasing a server took 40 s instead of 11.
