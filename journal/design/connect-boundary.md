@@ -95,8 +95,12 @@ No shared catalog changes with such a grant. A session costs up to 24 ms, or 96 
 | **Invalidate by those counters and the list of sessions** | Chosen. A backend reports before it leaves `pg_stat_activity`, so a late report belongs to a session that is still listed, with a new `state_change`. |
 
 The check is now exact. It reads again each tenant that has had a statement since the last check, and concurrent moves share the results. That is slower on a dense, busy target whose tenants
-`PUBLIC` can connect to, which was not measured. A campaign is not affected, because its roles arrive while the target is empty. A staged copy is no resident and no concurrent import: when it
+`PUBLIC` can connect to. A staged copy is no resident and no concurrent import: when it
 resumes, it compares its own boundary with the roles that have arrived since.
+
+The guess was that a campaign is not affected, because its roles arrive while the target is empty. One run with 1,000 active tenants refuted that. After the target's agents had changed roles,
+the last 12 tenants had to enter a server with 988 active ones. The target kept inspecting grants, and finished with about one role in 19 s. Eight moves waited at once, so each reached
+its 60 s without progress and rolled back, up to five times before the run was stopped. This is M19. [The measurement](../measurements/postgres-rebuild-time.md#at-the-limits) has the setup.
 
 ## What was removed
 

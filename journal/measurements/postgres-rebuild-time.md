@@ -139,11 +139,13 @@ Seconds for one server of 48 tenants. Each row is one run, and the VMs differ by
 | Staging and chains, 2 cutovers at once | 67 | 3 | 77 | 11.9 CPU-s per move |
 | The same with `fsync` on | 99 | **200** | 150 | The sync waited for 240,000 `fsync` calls. It no longer waits for a checkpoint, and took 6 s. |
 | 6 cutovers at once | 68 | 5 | 70 | Each catch-up took 8.4 s instead of 3.3. |
-| Two new copies start at once, and catch-ups without the gate; cheaper comparisons | 65 | 1 | 49 | |
+| Two new copies start at once, and catch-ups without the gate; cheaper comparisons | 65 | 1 | 49 | This row and the next have the factor of 2 below. |
 | The same without exclusive cutovers (rejected) | 79 | | 97 | The median pause was 557 ms instead of 225. |
 | `FILE_COPY` and shorter catch-ups | 73 | 1 | 54 | 10.7 CPU-s |
 | The same, with catch-ups allowed to take 2 times as long instead of 1.25 (rejected) | 59 | 2 | 46 | Staging, which it cannot affect, gained as much. |
 | Overlapping the steps of a catch-up, and sending no unchanged schema | 60 | 1 | 31 | 8.1 CPU-s |
+
+Before the final runs, the first seed also ran once on commit `7268cfbb`: Zabbix took 151 s, Redmine 96 s and differing schemas 332 s. Nothing was tuned on them.
 
 The wrong guess was that catch-ups waited for the network. A trace of the agents' calls showed that each run held the source's gate for dumps, which admitted one at a time:
 1.4 s when it staged, and 1.0 s plus the exclusive cutover when it caught up. That equalled the rate of both phases. Opening the gate did not shorten staging, because the
