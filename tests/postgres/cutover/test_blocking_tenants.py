@@ -221,4 +221,7 @@ def test_steadily_updated_table_without_a_key_moves_with_the_longer_pause(create
             blockers = wait_for_only_move(cluster, tenant, start_move(cluster, tenant))
             hit_count = stop_clients()
         assert fetch_value(connection, "SELECT sum(count) FROM hit") == hit_count
-    assert "public.hit" in blockers[0]
+    # The pause waits 5 ms for transactions, so a slow UPDATE can be a run's last blocker instead.
+    assert blockers and all("public.hit" in b or "has been open for" in b for b in blockers)
+    agent_logs = (cluster.state_directory / "logs").glob("db-0-?.log")
+    assert any("each change to public.hit needs" in path.read_text() for path in agent_logs)
