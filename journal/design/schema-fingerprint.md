@@ -87,3 +87,8 @@ without statistics, and is now 4. Owner columns are left out, because each copy 
 - Schemas that all differ still cost an inventory on both servers, and a dump. A fingerprint for each table would avoid that, but `pg_dump --table`
   omits what a table depends on, and reads most catalogs anyway.
 - Replacing the owner still rewrites 7,000 catalog rows. A role's OID cannot be chosen, so a template cannot have it in advance.
+
+## A vacuum that marks no page
+
+On a busy machine, the test of index-only scans once found the target's table without an all-visible page. The probable cause is another session's older snapshot, which was not confirmed.
+The target now repeats such a vacuum up to three times within 1.7 s, and then leaves the table to autovacuum.
