@@ -42,5 +42,6 @@ PYTHON
   echo "${packages[*]}" > "$prefix/packages.txt"
 }
 
+install_version 16
 install_version 17 pgvector
 install_version 18 pgvector postgis

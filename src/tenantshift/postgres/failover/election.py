@@ -163,7 +163,8 @@ class AgentElection:
             notify_clients = partial(self.promotion.publish, assignment, host, generation)
             await takeover.wait_for_lease_expiry(host, stored, notify_clients)
             await start_generation(session, stored, assignment, generation, host.timeline, claim)
-            return PostgresServer(host.parameters, session.major_version, generation), host
+            version, capabilities = session.major_version, host.capabilities
+            return PostgresServer(host.parameters, version, generation, capabilities), host
 
     async def _yield_to_local_agent(self, session: SqlSession) -> bool:
         """Wait once for each empty server if `session` crosses the network, and return True then.

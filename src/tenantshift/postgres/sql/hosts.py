@@ -12,6 +12,11 @@ from psycopg.conninfo import conninfo_attempts_async, conninfo_to_dict
 
 from tenantshift.concurrency.tasks import discard_future
 from tenantshift.concurrency.wakeup import Wakeup
+from tenantshift.postgres.sql.capabilities import (
+    SUPERUSER_CAPABILITIES,
+    ServerCapabilities,
+    detect_capabilities,
+)
 from tenantshift.postgres.sql.session import SessionLostError, SqlSession
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import PostgresHosts
@@ -38,6 +43,7 @@ class PrimaryHost(NamedTuple):
     system_identifier: int
     timeline: int  # rises with each promotion
     other_hosts: dict[str, dict[str, Any]]  # the parameters of the other listed hosts, by address
+    capabilities: ServerCapabilities = SUPERUSER_CAPABILITIES
 
     def __str__(self) -> str:
         return _format_address(self.parameters)
@@ -161,11 +167,12 @@ async def _connect_to_host(
     session = await SqlSession.connect(attempt)
     cleanup.callback(session.close)
     _check_server_support(session)
+    capabilities = await detect_capabilities(session)
     parameters = attempt | {"host": session.info.host, "port": session.info.port}
     system_identifier, timeline = await read_history(session)
     other_hosts = {_format_address(item): item for item in attempts}
     del other_hosts[_format_address(attempt)]
-    return PrimaryHost(session, parameters, system_identifier, timeline, other_hosts)
+    return PrimaryHost(session, parameters, system_identifier, timeline, other_hosts, capabilities)
 
 
 async def read_history(primary: SqlSession) -> tuple[int, int]:
@@ -179,9 +186,6 @@ def _check_server_support(session: SqlSession) -> None:
         raise RefusedError(
             f"PostgreSQL {session.major_version} is not supported: use {MIN_MAJOR_VERSION} or newer"
         )
-    if session.info.parameter_status("is_superuser") != "on":
-        role = session.info.user
-        raise RefusedError(f'the agent needs a superuser: ALTER ROLE "{role}" SUPERUSER')
 
 
 def describe_superseded_primary(primaries: list[PrimaryHost]) -> str | None:

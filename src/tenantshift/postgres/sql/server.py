@@ -11,6 +11,7 @@ from typing import Any
 
 from psycopg.conninfo import make_conninfo
 
+from tenantshift.postgres.sql.capabilities import SUPERUSER_CAPABILITIES, ServerCapabilities
 from tenantshift.postgres.sql.lock_waits import LockWaitMonitor
 from tenantshift.postgres.sql.programs import find_client_program
 from tenantshift.postgres.sql.session import (
@@ -59,7 +60,13 @@ class PostgresServer:
     the sessions of older generations after it has stored its own. So none of them survives.
     """
 
-    def __init__(self, parameters: Mapping[str, Any], major_version: int, generation: int) -> None:
+    def __init__(
+        self,
+        parameters: Mapping[str, Any],
+        major_version: int,
+        generation: int,
+        capabilities: ServerCapabilities = SUPERUSER_CAPABILITIES,
+    ) -> None:
         """`parameters` name a single host."""
         self._parameters = {**parameters, "application_name": f"{APPLICATION_NAME} {generation}"}
         self.host: str = parameters["host"]
@@ -67,13 +74,16 @@ class PostgresServer:
         self.maintenance_database: str = parameters["dbname"]
         self.major_version = major_version
         self.generation = generation
+        self.capabilities = capabilities
         self.start_time = 0
         self.confirmed_at = math.inf
         """The event loop's time of the latest successful `check_generation`."""
         self.has_standbys = False
         self.is_restart_expected: Callable[[], bool] = lambda: False
-        # A login event trigger would call a function of the tenant as superuser.
-        self._options = SESSION_OPTIONS + (" -c event_triggers=off" if major_version >= 17 else "")
+        self._options = SESSION_OPTIONS
+        if capabilities.is_superuser and major_version >= 17:
+            # A login event trigger would call a function of the tenant as superuser.
+            self._options += " -c event_triggers=off"
         self._sessions: weakref.WeakSet[SqlSession] = weakref.WeakSet()
         self.pool = SessionPool(self._open_pooled_session)
         self._lock_waits = LockWaitMonitor(self.fetch_rows)
@@ -89,8 +99,11 @@ class PostgresServer:
         is page images. See journal/design/postgres-rebuild.md.
         """
         # Zeroing a new segment would double its writes, and unflushed files slow the checkpoint.
-        self._options += " -c wal_init_zero=off -c backend_flush_after=32"
+        self._options += " -c backend_flush_after=32"
         self.has_standbys = has_standbys
+        if not self.capabilities.is_superuser:
+            return
+        self._options += " -c wal_init_zero=off"
         if has_standbys:
             (method,) = await self.fetch_column(_COMPRESSION_QUERY)
             self._options += f" -c wal_compression={method}"

@@ -140,6 +140,8 @@ class SqlSession:
         self.info = connection.info
         self.pid = connection.info.backend_pid
         self.major_version = connection.info.server_version // 10_000
+        self.is_superuser = connection.info.parameter_status("is_superuser") == "on"
+        """Whether the role that logged in is a superuser."""
 
     @classmethod
     async def connect(cls, parameters: Mapping[str, Any], is_strict: bool = False) -> "SqlSession":
