@@ -64,6 +64,10 @@ The first use waits for a check: a Describe of the placeholder, which fails with
 Replacing the placeholder directly would save one Parse, but a failure would leave the name undefined for the next pipelined batch. The check's round trip
 also lets a changed result fail with `0A000` before the statement runs; the earlier pipelined comparison could only end the session.
 
+A function's `PREPARE` or `DEALLOCATE` has no command tag. A `session` client is always listed before it leaves its backend, but a `transaction` client was not, so it could execute a definition that its
+function had replaced (W22). Now it is listed after each transaction while it has a statement from `PREPARE`. Listing every client would add a round trip to each transaction, and reading the
+database's code at each login would miss a function that is created later. Other clients have declared that they keep no such state.
+
 `pg_prepared_statements` has the whole query string of an SQL `PREPARE`, and running it again would repeat an `INSERT` beside it. A small lexer cuts out the one statement.
 
 Seeded random pipelines are compared with a direct connection, with a change of backend after each. They found one fault in the new code: a batch index of the former backend was compared with the new one's.

@@ -109,7 +109,7 @@ class StatementRegistry:
         self.is_complete = True
         """False once a named statement has not been recorded."""
         self.is_outdated = False
-        """Whether SQL has prepared or deallocated a statement since `apply_listing`."""
+        """Whether SQL may have prepared or deallocated a statement since `apply_listing`."""
         self.has_syntax_changed = False
         self.is_refusing = False
         """Whether the next error stands for a statement whose result type has changed."""
@@ -176,7 +176,7 @@ class StatementRegistry:
                 self._byte_count += _get_cost(definition)
                 self._sql_names.add(name)
         self.is_complete = all(name in self._definitions for name in names)
-        self.is_outdated = False
+        self.is_outdated = bool(self._sql_names)  # A function changes them without a command tag.
 
     def forget_statements(self) -> None:
         """Apply `DEALLOCATE ALL` or `DISCARD ALL`, which keep the unnamed statement."""

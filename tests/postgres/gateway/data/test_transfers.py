@@ -335,20 +335,19 @@ def test_statement_keeps_its_backend_after_a_change_of_its_encoding(proxy, pool_
     assert client.read_until() == "E(57P01)"
 
 
-@pytest.mark.parametrize(
-    "mode",
-    [
-        "session",
-        pytest.param(
-            "transaction",
-            marks=pytest.mark.xfail(
-                reason="W22", raises=psycopg.errors.DuplicatePreparedStatement, strict=True
-            ),
-        ),
-    ],
-)
-def test_statement_that_a_function_has_deallocated_is_not_restored(proxy, mode):
-    tenant = proxy.create_tenant(mode)
+def test_statement_that_a_function_has_replaced_keeps_its_new_definition(proxy, pool_mode):
+    tenant = proxy.create_tenant(pool_mode)
+    replacement = create_function("DEALLOCATE plan; PREPARE plan AS SELECT 2")
+    proxy.execute_on_server(replacement, database=tenant)
+    client = proxy.connect(tenant)
+    client.execute("PREPARE plan AS SELECT 1")
+    client.execute("SELECT log_in('')")
+    proxy.transfer_sessions(tenant)
+    assert fetch_value(client, "EXECUTE plan") == 2
+
+
+def test_statement_that_a_function_has_deallocated_is_not_restored(proxy, pool_mode):
+    tenant = proxy.create_tenant(pool_mode)
     proxy.execute_on_server(create_function("DEALLOCATE plan"), database=tenant)
     client = proxy.connect(tenant)
     client.execute("PREPARE plan AS SELECT 1")
