@@ -40,6 +40,18 @@ closes such a sender when its stream ends, so a session that has outlasted the f
 A later test ran `ALTER DATABASE ... RESET ALL`, which removes the setting. The gateway passed the subscriber's position on with its counter, and the server skipped every
 change without an error. The gateway now refuses a position after the server's WAL, and a successor whose counter is not higher.
 
+## A position without a counter (W20)
+
+Such a position is from the first copy, or from a subscriber that has read from the current copy directly. The gateway assumed the first, and started at the slot's own position.
+A direct subscriber that switched to `replication_url` then got its unconfirmed changes again. Both readings give the same result unless the position is after the slot's and within the server's WAL.
+
+| Option | Result |
+|---|---|
+| Assume the current copy in that range | A moved subscriber whose old position happens to lie there loses changes. |
+| Store the names of the slots that have moved | Exact until a subscription is dropped and created again under its name, which is the usual way to subscribe again. A slot has no creation time. |
+| Test whether a commit record ends at the position | On a busy database, an old position matches by chance about once in 25 times, as estimated from 200 bytes for each transaction. |
+| **Refuse in that range, and print the command for each reading** | Built. It needs no state. A moved subscriber meets it only if it has applied nothing since its first move, and the slot's lag contains its old position. |
+
 ## The cost in the pause
 
 Six moves each of a small tenant with 100 inserts a second, without standbys, on a busy machine:

@@ -326,16 +326,18 @@ def test_subscriber_is_refused_while_the_first_epoch_is_reset(warehouse, feed):
             connection.execute(f'ALTER DATABASE "{feed.tenant}" SET {setting} = {first_epoch}')
 
 
+def advance_slot_as_advised(warehouse, feed, slot):
+    def find_position():
+        log = (warehouse.data_directory / "log").read_text()
+        return re.search(r"pg_replication_slot_advance\(SLOT, '(.+?)'\)", log)
+
+    position = wait_until(find_position, "the gateway has refused the ambiguous position")[1]
+    with connect_to_server(feed.cluster, "db-1", feed.tenant) as connection:
+        connection.execute("SELECT pg_replication_slot_advance(%s, %s)", [slot, position])
+
+
 @pytest.mark.extended
-@pytest.mark.parametrize(
-    "uses_gateway",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(reason="W20", raises=AssertionError, strict=True)
-        ),
-    ],
-)
+@pytest.mark.parametrize("uses_gateway", [False, True])
 def test_later_direct_subscriber_repeats_no_unconfirmed_change(warehouse, feed, uses_gateway):
     """An earlier copy of the slot simulates a confirmation that the server has not received."""
     with subscribe(warehouse, feed):
@@ -358,6 +360,8 @@ def test_later_direct_subscriber_repeats_no_unconfirmed_change(warehouse, feed, 
     subscription.alter("ENABLE")
     feed.insert_rows()
     try:
+        if uses_gateway:
+            advance_slot_as_advised(warehouse, feed, earlier_slot)
         subscription.assert_has_each_row_once()
     finally:
         subscription.run_statement(f"DROP SUBSCRIPTION {feed.name}")

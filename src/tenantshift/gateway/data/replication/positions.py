@@ -8,6 +8,7 @@ import struct
 from dataclasses import dataclass
 
 from tenantshift.gateway.data.errors import FatalError, SqlState
+from tenantshift.gateway.data.replication.commands import format_lsn
 from tenantshift.protocol.change_feeds import FIRST_EPOCH_SETTING, LSN_BITS
 
 WAL_DATA, KEEPALIVE, STATUS_UPDATE = b"wkr"
@@ -50,6 +51,24 @@ class PositionMap:
         if copy_index > self.copy_index:
             raise build_position_error()
         return server_lsn if copy_index == self.copy_index else 0
+
+    def resolve_start(self, lsn: int, confirmed_lsn: int, wal_end_lsn: int) -> int:
+        """Return the server's position for a subscriber's `lsn`, given those of its slot and WAL.
+
+        A position without a counter is from the first copy, or from a direct connection to this
+        one. That matters only between the two bounds, where a guess would repeat or skip changes.
+        """
+        if self.copy_index and confirmed_lsn < lsn <= wal_end_lsn:
+            text = format_lsn(lsn).decode()
+            raise FatalError(
+                SqlState.NOT_IN_PREREQUISITE_STATE,
+                f"position {text} can be from this server or from the tenant's former one: if the "
+                f"subscriber has read from this server directly, run pg_replication_slot_advance"
+                f"(SLOT, '{text}') there; else start it at position 0/0",
+            )
+        if (server_lsn := self.to_server(lsn)) > wal_end_lsn:  # The server would skip every change.
+            raise build_position_error()
+        return server_lsn
 
 
 def read_lsn(body: bytes, offset: int) -> int:

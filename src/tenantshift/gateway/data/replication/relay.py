@@ -59,7 +59,7 @@ MOVE_DETECTION_SECONDS = 2.0
 _COPY_BOTH_RESPONSE = ord("W")
 _POSTGRES_EPOCH_SECONDS = 946_684_800
 _SLOT_QUERY = b"""
-SELECT plugin, temporary, pg_catalog.pg_current_wal_insert_lsn()
+SELECT plugin, temporary, confirmed_flush_lsn, pg_catalog.pg_current_wal_insert_lsn()
 FROM pg_catalog.pg_replication_slots
 WHERE slot_name OPERATOR(pg_catalog.=) '%s'
 """
@@ -146,7 +146,7 @@ class _Relay:
         try:
             while True:
                 upstream = await self._provide_upstream()
-                translator, is_feed = await self._start_stream(upstream, start)
+                translator, is_feed = await self._start_stream(upstream, start, is_resumed)
                 kind, body = await upstream.read_message()
                 while kind not in (_COPY_BOTH_RESPONSE, ERROR_RESPONSE):
                     kind, body = await upstream.read_message()  # a notice
@@ -172,14 +172,14 @@ class _Relay:
                 await cancel_tasks(requests)
 
     async def _start_stream(
-        self, upstream: Upstream, start: StartCommand
+        self, upstream: Upstream, start: StartCommand, is_resumed: bool
     ) -> tuple[StreamTranslator, bool]:
         """Return the translator, and whether the slot can move. A temporary slot cannot."""
         rows = await upstream.backend.run_queries(_SLOT_QUERY % start.slot)
-        plugin, is_temporary, wal_end = parse_data_row(rows[0]) if rows else (b"", b"t", b"")
-        lsn = upstream.positions.to_server(start.lsn)
-        if wal_end and lsn > commands.parse_lsn(wal_end):  # The server would skip every change.
-            raise build_position_error()
+        plugin, is_temporary, *bounds = parse_data_row(rows[0]) if rows else (b"", b"t", b"")
+        lsn = 0 if is_resumed else start.lsn
+        if lsn and all(bounds):
+            lsn = upstream.positions.resolve_start(lsn, *map(commands.parse_lsn, bounds))
         if is_feed := is_temporary == b"f":
             await upstream.backend.run_queries(_MARK_FEED)
         query = start.format_query(lsn)
