@@ -48,6 +48,20 @@ Each incarnation has one such period, so the phases only advance, and no request
 | Turn `fsync` off on adopted servers | No supervisor runs there. Their Patroni would start a corrupt primary, and a standby would clone it. They stage with `fsync` on. |
 | Keep the reservations after an erasure, until each move has rolled back | It needed one more state. A move into an ended incarnation now rolls back by itself. |
 
+## A user's own writes (L23)
+
+The server was checked for users' objects once, before step 3, and a role that someone created afterwards was erased with it. Now each open phase sets `default_transaction_read_only`, which
+the agents' sessions override. The check runs again after step 3, once every earlier transaction has ended. A copy's comparison of server defaults must skip that setting, or each staged tenant would get its own.
+
+| Option | Why not |
+|---|---|
+| Refuse users' logins in `pg_hba.conf` | The agents, Patroni and the operator share one superuser. |
+| An event trigger | None fires for roles, databases or `ALTER SYSTEM`. |
+| Make commits wait for a standby that does not exist | Clients would hang for the whole staging, and the agents' ledger needs the real standbys. |
+| Poll for new roles | It leaves a window, and imports create roles too. |
+
+A superuser can still turn the mode off, as `pg_dumpall`'s script does, and `ALTER SYSTEM` ignores it. Only a separate superuser for the agents and Patroni would close that, so L23 stays open in this form.
+
 ## The model
 
 `tests/model/unsynced_staging.py` calls the supervisors' decision functions. Any request that was ever sent can arrive again, each replica of the ledger can lag, and one

@@ -5,6 +5,7 @@ See journal/design/unsynced-staging.md. `tests/model` covers the orders of event
 
 import contextlib
 
+import psycopg
 import pytest
 
 from tenantshift.verification.faults.power_loss import cut_power, mount_volatile_disks
@@ -30,6 +31,7 @@ from tests.postgres.support.unsynced import (
 
 TARGET = "db-1"
 PROBE_ROW_COUNT = 50_000
+WRITABLE = "-c default_transaction_read_only=off"
 
 
 @contextlib.contextmanager
@@ -64,7 +66,7 @@ def enter_unsynced(cluster, waits=True):
 
 def write_probe_rows(cluster):
     """They are in the agents' schema, so that they count as no user's data."""
-    with connect_to_server(cluster, TARGET) as connection:
+    with connect_to_server(cluster, TARGET, options=WRITABLE) as connection:
         connection.execute(
             "CREATE TABLE tenantshift.probe AS "
             f"SELECT md5(n::text) FROM generate_series(1, {PROBE_ROW_COUNT}) n"
@@ -101,8 +103,12 @@ def start_instances(cluster):
 def test_server_stays_unsynced_until_its_operation_ends(create_cluster):
     with run_cluster(create_cluster) as cluster:
         cluster.run_json("tenant", "delete", *cluster.create_tenants("db-0", file_count=0), "--yes")
+        earlier_connection = connect_to_server(cluster, TARGET)
         operation_id = enter_unsynced(cluster)
         assert read_fsync_settings(cluster, TARGET) == {"off"}
+        for connection in (earlier_connection, connect_to_server(cluster, TARGET)):
+            with connection, pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+                connection.execute("CREATE ROLE monitoring")
         assert "fsync" not in cluster.run_command("doctor").stdout
 
         for agent in cluster.get_processes("db_server", server=TARGET):
@@ -113,6 +119,8 @@ def test_server_stays_unsynced_until_its_operation_ends(create_cluster):
         assert wait_for_sync_state(cluster, TARGET, "durable")["incarnation"] == 1
         assert read_fsync_settings(cluster, TARGET) == {"on"}
         cluster.run_json("tenant", "create", "new", "--server", TARGET)
+        with connect_to_server(cluster, TARGET) as connection:
+            connection.execute("CREATE ROLE monitoring")
 
 
 def test_user_database_makes_the_server_durable(create_cluster):
@@ -121,7 +129,7 @@ def test_user_database_makes_the_server_durable(create_cluster):
         assert read_fsync_settings(cluster, TARGET) == {"off"}
         (instance,) = list_instances(cluster, TARGET)
         durable = cluster.arm_failpoint("instance.after_durable", "kill")
-        with connect_to_server(cluster, TARGET) as connection:
+        with connect_to_server(cluster, TARGET, options=WRITABLE) as connection:
             connection.execute("CREATE DATABASE reports")
         durable.wait_until_hit()
         instance.restart()
@@ -132,15 +140,24 @@ def test_user_database_makes_the_server_durable(create_cluster):
 
 @pytest.mark.extended
 @pytest.mark.xfail(reason="L23", raises=AssertionError, strict=True)
-def test_role_that_is_created_with_fsync_off_survives_a_restart(create_cluster):
+def test_role_of_a_session_that_overrides_read_only_mode_survives_a_restart(create_cluster):
     with run_cluster(create_cluster) as cluster:
         enter_unsynced(cluster)
-        with connect_to_server(cluster, TARGET) as connection:
+        with connect_to_server(cluster, TARGET, options=WRITABLE) as connection:
             connection.execute("CREATE ROLE monitoring")
         list_instances(cluster, TARGET)[0].restart()
         cluster.start()
         with connect_to_server(cluster, TARGET) as connection:
             assert fetch_value(connection, "SELECT to_regrole('monitoring') IS NOT NULL")
+
+
+@pytest.mark.extended
+def test_open_transaction_keeps_fsync_on(create_cluster):
+    with run_cluster(create_cluster) as cluster:
+        with connect_to_server(cluster, TARGET, autocommit=False) as connection:
+            connection.execute("CREATE ROLE monitoring")
+            enter_unsynced(cluster)
+        assert read_fsync_settings(cluster, TARGET) == {"on"}
 
 
 @pytest.mark.extended

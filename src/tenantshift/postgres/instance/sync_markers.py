@@ -5,6 +5,7 @@ from pathlib import Path
 import msgspec
 
 from tenantshift.postgres.instance.installation_store import InstallationStore
+from tenantshift.postgres.sql.server import SYNC_SETTINGS_FILE_NAME
 from tenantshift.postgres.state.sync_phases import (
     ERASED_INCARNATION_SETTING,
     OPEN_PHASE_SETTING,
@@ -15,8 +16,7 @@ from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.runtime.child_process import write_service_file
 from tenantshift.runtime.stored_json import decode_stored_json
 
-_SETTINGS_FILE_NAME = "tenantshift-sync.conf"
-INCLUDE_DIRECTIVE = f"include_if_exists = '../{_SETTINGS_FILE_NAME}'\n"
+INCLUDE_DIRECTIVE = f"include_if_exists = '../{SYNC_SETTINGS_FILE_NAME}'\n"
 """The file is outside the data directory, so no clone or backup inherits `fsync = off`."""
 
 
@@ -24,7 +24,7 @@ class SyncMarkerStore:
     def __init__(self, directory: Path, installations: InstallationStore) -> None:
         self._installations = installations
         self._path = path = directory / "sync-phase.json"
-        self._settings_path = directory / _SETTINGS_FILE_NAME
+        self._settings_path = directory / SYNC_SETTINGS_FILE_NAME
         self.latest = (
             decode_stored_json(path.read_bytes(), SyncMarker, path) if path.exists() else None
         )
@@ -59,6 +59,8 @@ class SyncMarkerStore:
         """Write the settings of `phase`, and return their value of `OPEN_PHASE_SETTING`."""
         open_phase = phase.value if phase and phase.is_open else ""
         lines = [f"{OPEN_PHASE_SETTING} = '{open_phase}'\n"]
+        if open_phase:  # Only the agents' sessions override it, so no user's write can be erased.
+            lines.append("default_transaction_read_only = on\n")
         if phase is SyncPhase.UNSYNCED:
             assert self.phase is SyncPhase.UNSYNCED
             lines.append("fsync = off\n")

@@ -6,6 +6,7 @@ until after the last one has left it. See journal/design/unsynced-staging.md.
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Mapping
 from typing import Any
 
@@ -19,6 +20,7 @@ from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.postgres.moves.audit import list_unmanaged_data
 from tenantshift.postgres.moves.driver import PostgresDriver
 from tenantshift.postgres.sql.hosts import PrimaryHost, connect_with_timeout
+from tenantshift.postgres.sql.server import APPLICATION_NAME
 from tenantshift.postgres.sql.wal_positions import parse_lsn
 from tenantshift.postgres.state.sync_phases import OPEN_PHASE_SETTING, AdvanceSyncPhase, SyncPhase
 from tenantshift.protocol.commands import describe_unmanaged_data
@@ -30,8 +32,14 @@ from tenantshift.protocol.types import SyncState
 
 REPLY_TIMEOUT_SECONDS = 5.0
 WRITE_BACK_TIMEOUT_SECONDS = 120.0
+TRANSACTION_WAIT_SECONDS = 1.0
+POLL_INTERVAL_SECONDS = 0.02
 
 _OPEN_PHASE_QUERY = f"SELECT coalesce(current_setting('{OPEN_PHASE_SETTING}', true), '')"
+_EARLIER_TRANSACTIONS_QUERY = f"""
+SELECT pid FROM pg_stat_activity WHERE backend_type = 'client backend'
+    AND xact_start < %s AND application_name !~ '^({APPLICATION_NAME}|Patroni)'
+"""
 _SERVER_CHANGES_QUERY = r"""
 SELECT 'role ' || rolname FROM pg_authid WHERE oid >= 16384 AND rolname !~ '^tenantshift_'
 UNION ALL SELECT 'tablespace ' || spcname FROM pg_tablespace WHERE oid >= 16384
@@ -102,10 +110,9 @@ class ServerSync:
         may_disable_fsync = command.may_disable_fsync and self._instance_addresses
         if self._state is SyncState.UNSYNCED and may_disable_fsync:
             try:
-                if not command.is_reproducible:
-                    await self._refuse_changed_installation()
-                await self._advance_instances(SyncPhase.RECORDED)
-                await self._advance_instances(SyncPhase.UNSYNCED)
+                for phase in (SyncPhase.RECORDED, SyncPhase.UNSYNCED):
+                    await self._refuse_irreplaceable_data(command)
+                    await self._advance_instances(phase)
             except TenantshiftError as error:  # The copies are staged all the same.
                 logger.warning("fsync_stays_on", reason=str(error))
         return self._state is SyncState.UNSYNCED
@@ -129,6 +136,19 @@ class ServerSync:
     async def _read_open_phase(self) -> str:
         (phase,) = await self._server.fetch_column(_OPEN_PHASE_QUERY)
         return str(phase)
+
+    async def _refuse_irreplaceable_data(self, command: EnterUnsynced) -> None:
+        """An open phase makes new transactions read-only, so a check in one sees every write."""
+        (now,) = await self._server.fetch_column("SELECT now()")
+        deadline = time.monotonic() + TRANSACTION_WAIT_SECONDS
+        while pids := await self._server.fetch_column(_EARLIER_TRANSACTIONS_QUERY, now):
+            if time.monotonic() > deadline:
+                raise RefusedError(f"backend {pids[0]} has a transaction that can still write")
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        if names := await list_unmanaged_data(self._server, self._driver.names):
+            raise RefusedError(describe_unmanaged_data(command.server, names))
+        if not command.is_reproducible:
+            await self._refuse_changed_installation()
 
     async def _refuse_changed_installation(self) -> None:
         """An erasure keeps only what `initdb` and the fleet file define."""

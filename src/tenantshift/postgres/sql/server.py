@@ -27,6 +27,8 @@ from tenantshift.protocol.errors import NotPrimaryError
 from tenantshift.protocol.postgres import START_TIME_EXPRESSION
 
 APPLICATION_NAME = "tenantshift-agent"
+SYNC_SETTINGS_FILE_NAME = "tenantshift-sync.conf"
+"""A supervisor's settings while its server stages copies. They end before a tenant arrives."""
 TERMINATION_TIMEOUT_SECONDS = 5.0
 POLL_INTERVAL_SECONDS = 0.002
 DEFAULTS_MAX_AGE_SECONDS = 1.0
@@ -35,8 +37,9 @@ _LOST_CONNECTION = re.compile(
     "FATAL: terminating connection|server closed the connection|connection to server was lost"
 )
 # A setting of the agent's own role or database hides the server's, which a file may then have.
-_DEFAULTS_QUERY = """
-SELECT name, CASE WHEN source NOT IN ('database', 'user', 'database user') THEN setting
+_DEFAULTS_QUERY = f"""
+SELECT name, CASE WHEN sourcefile LIKE '%/{SYNC_SETTINGS_FILE_NAME}' THEN boot_val
+    WHEN source NOT IN ('database', 'user', 'database user') THEN setting
     ELSE coalesce((SELECT setting FROM pg_catalog.pg_file_settings f
                    WHERE lower(f.name) = lower(s.name) AND applied), boot_val) END
 FROM pg_catalog.pg_settings s WHERE context = 'user'
