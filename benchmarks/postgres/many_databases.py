@@ -46,7 +46,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def create_database(servers: PostgresServers, tenant: Tenant) -> None:
     execute_statements(
-        servers.get_conninfo(SOURCE),
+        servers.get_conninfo(tenant.server),
         f"CREATE ROLE {tenant.owner} LOGIN PASSWORD '{OWNER_PASSWORD}'",
         f"CREATE DATABASE {tenant.name} OWNER {tenant.owner}",
     )
@@ -56,7 +56,7 @@ def create_database(servers: PostgresServers, tenant: Tenant) -> None:
         *map(_TABLE.format, range(TABLE_COUNT)),
     ]
     execute_statements(
-        servers.get_conninfo(SOURCE, tenant.name), ";".join(statements), "ANALYZE table_0"
+        servers.get_conninfo(tenant.server, tenant.name), ";".join(statements), "ANALYZE table_0"
     )
 
 

@@ -5,6 +5,7 @@ import json
 import psycopg
 import pytest
 
+from tenantshift.verification.polling import wait_until
 from tests.postgres.access.isolation import remove_tenants_afterwards
 from tests.postgres.access.tenants import (
     LOGIN,
@@ -124,6 +125,26 @@ def test_arriving_owner_gains_no_access_to_the_targets_tenants(cluster, tenant):
     cluster.run_json(*RESTRICTION)
     other.move(SOURCE)
     assert not can_read(cluster, SOURCE, tenant.name, other.name)
+
+
+@pytest.mark.parametrize("is_granted", [False, True])
+def test_slow_inspection_delays_only_the_moves_that_bring_a_login(cluster, tenant, is_granted):
+    execute_in_database(tenant, "REVOKE SELECT ON note FROM PUBLIC")
+    with_new_login = create_private_tenant(cluster, TARGET)
+    tenant.execute(TARGET, "CREATE ROLE {0}_group")
+    without_login = create_private_tenant(cluster, TARGET, f"{tenant.name}_group")
+    with connect_to_server(cluster, SOURCE, tenant.name) as connection, connection.transaction():
+        connection.execute("LOCK pg_largeobject_metadata")
+        move = cluster.start_operation("move", with_new_login.name, f"--to={SOURCE}")
+        wait_until(
+            lambda: "the grants of" in cluster.run_command("status").stdout,
+            "the move reports its wait",
+        )
+        without_login.move(SOURCE)
+        if is_granted:
+            connection.execute("GRANT SELECT ON note TO PUBLIC")
+    cluster.assert_operation_reaches(move, "failed" if is_granted else "succeeded")
+    assert not can_read(cluster, SOURCE, tenant.name, with_new_login.name)
 
 
 def test_dry_run_compares_the_tenants_that_arrive_together(cluster, tenant):

@@ -4,14 +4,16 @@ The check compares the catalogs as they are. See journal/design/connect-boundary
 """
 
 import asyncio
-from collections.abc import Callable, Mapping
+import contextlib
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.records import IMPORT_ROLES
 from tenantshift.handoff.state import LedgerState
 from tenantshift.postgres.access.boundary import read_role_graph
-from tenantshift.postgres.access.residents import GranteeInspection, ResidentCheck
+from tenantshift.postgres.access.grant_inspector import GrantInspector
+from tenantshift.postgres.access.residents import InspectionsPendingError, ResidentCheck
 from tenantshift.postgres.access.role_changes import RoleChanges
 from tenantshift.postgres.schema.roles import DatabaseRoles, refuse_conflict
 from tenantshift.postgres.sql.server import PostgresServer
@@ -23,12 +25,12 @@ from tenantshift.protocol.password_hashes import is_hash_of_password
 from tenantshift.protocol.postgres import OWNER_ROLE, DatabaseRole
 from tenantshift.protocol.types import CopyId, CopyRole
 
-INSPECTION_TIMEOUT_SECONDS = 2.0
-"""The source repeats its request after this, and the finished inspections are kept."""
+MAX_WAIT_SECONDS = 2.0
+"""For inspections and other imports. The source then repeats its request."""
 
 
 class AccessCheck:
-    """Runs on the target. Its caller serializes `check_import` with all changes of roles."""
+    """Runs on the target."""
 
     def __init__(
         self,
@@ -37,11 +39,9 @@ class AccessCheck:
         names: DatabaseNames,
         get_passwords: Callable[[], Mapping[str, str]],
     ) -> None:
-        self._inspections: dict[CopyId, GranteeInspection] = {}
-        self._create_resident_check = partial(
-            ResidentCheck, server, ledger, names, self._inspections
-        )
-        self._first_attempt_times: dict[CopyId, float] = {}  # of the unfinished resident checks
+        inspector = GrantInspector(server, ledger)
+        self._create_resident_check = partial(ResidentCheck, server, names, inspector)
+        self._resident_checks: dict[CopyId, ResidentCheck] = {}  # of unfinished role changes
         self._server = server
         self._ledger = ledger
         self._get_passwords = get_passwords
@@ -89,24 +89,50 @@ class AccessCheck:
         graph = await read_role_graph(self._server, required.boundary)
         refuse_conflict(self._find_gain(graph, required))
 
+    async def run_role_change(
+        self, copy: CopyId, lock: asyncio.Lock, change_roles: Callable[[], Awaitable[None]]
+    ) -> None:
+        """Call `change_roles`, which calls `check_import`, with the `lock` of all role changes.
+
+        Waits for inspections without `lock`. Raises `MoveWaitingError` after `MAX_WAIT_SECONDS`.
+        """
+        residents = self._resident_checks.setdefault(copy, self._create_resident_check())
+        get_time = asyncio.get_running_loop().time
+        deadline = get_time() + MAX_WAIT_SECONDS
+        while True:
+            await residents.wait_for_inspections(deadline - get_time())
+            try:
+                async with asyncio.timeout_at(deadline):
+                    await lock.acquire()
+            except TimeoutError:
+                raise MoveWaitingError("the target is changing other tenants' roles") from None
+            residents.start_attempt()
+            try:
+                with contextlib.suppress(InspectionsPendingError):
+                    return await change_roles()
+            finally:
+                lock.release()
+                if not residents.is_waiting:
+                    self.discard_inspections(copy)
+
+    def discard_inspections(self, copy: CopyId) -> None:
+        """Make the next role change of `copy` see each grant that precedes it."""
+        self._resident_checks.pop(copy, None)
+
     async def check_import(self, copy: CopyId, changes: RoleChanges) -> None:
-        """Call this before `changes` are made for `copy`."""
+        """Call this within `run_role_change`, before `changes` are made for `copy`."""
         required, state = changes.required, self._ledger.state
+        residents = self._resident_checks.setdefault(copy, self._create_resident_check())
         if required.boundary:
             self._imports.pop(copy, None)
-        for items in (self._imports, self._first_attempt_times):
-            for other in [other for other in items if not _is_running_import(state, other)]:
-                del items[other]
+        for other in [other for other in self._imports if not _is_running_import(state, other)]:
+            del self._imports[other]
         if not changes.is_empty:
             others = {other: roles for other, roles in self._imports.items() if other != copy}
             graph = await read_role_graph(self._server)
             predicted = changes.apply_to_graph(graph)
             refuse_conflict(self._find_gain(predicted, required))
-            now = asyncio.get_running_loop().time()
-            start_time = self._first_attempt_times.setdefault(copy, now)
-            residents = self._create_resident_check(start_time, now + INSPECTION_TIMEOUT_SECONDS)
             await _check_residents(residents, graph, predicted, changes)
-            del self._first_attempt_times[copy]
             if changes.list_affected_logins(predicted):
                 self._wait_for_imports(copy, others, graph, predicted)
         if required.boundary:
@@ -137,7 +163,7 @@ class AccessCheck:
 
     async def check_arrivals(self, plans: list[RoleChanges]) -> list[RefusedError | None]:
         """Return the refusal of each move of one source, in whichever order they will run."""
-        residents = self._create_resident_check(asyncio.get_running_loop().time(), None)
+        residents = self._create_resident_check(is_dry_run=True)
         graph = final_graph = await read_role_graph(self._server)
         for changes in plans:
             final_graph = changes.apply_to_graph(final_graph)

@@ -102,17 +102,20 @@ class RoleRegistry:
 
     async def provide_roles(self, copy: CopyId, required: DatabaseRoles) -> None:
         """Create the roles that the source's database has got since `import_roles`."""
-        async with self._lock:
+
+        async def create_roles() -> None:
             missing, grants = await role_sql.plan_role_changes(
                 self._server, required.roles, required.foreign_groups
             )
             if missing or grants:
-                try:
-                    changes = RoleChanges(required, set(missing), grants, VacantRoles())
-                    await self.access_check.check_import(copy, changes)
-                except MoveWaitingError as error:  # No step of the copy can be repeated.
-                    raise RefusedError(f"a role changed during the move, and {error}") from None
+                changes = RoleChanges(required, set(missing), grants, VacantRoles())
+                await self.access_check.check_import(copy, changes)
                 await role_sql.provide_roles(self._server, required.roles, required.foreign_groups)
+
+        try:
+            await self.access_check.run_role_change(copy, self._lock, create_roles)
+        except MoveWaitingError as error:  # No step of the copy can be repeated.
+            raise RefusedError(f"a role changed during the move, and {error}") from None
 
     async def provide_owner(self, copy: CopyId, name: str) -> None:
         """Define the role `name` if it is missing, has left, or was only referenced here."""
@@ -188,13 +191,17 @@ class RoleRegistry:
 
     async def import_roles(self, copy: CopyId, required: DatabaseRoles) -> None:
         """Give the roles of `copy` the definitions and passwords that they have on its source."""
-        async with self._lock:
+
+        async def define_roles() -> None:
             roles = {role.name: role for role in required.roles if role.kind is RoleKind.TENANT}
             reserved_names = self._reserved_names.setdefault(copy, set())
             new_names = list(roles.keys() - reserved_names)
             reserved_names.update(roles)
             try:
                 await self._import_definitions(copy, required, roles)
+            except MoveWaitingError:  # No role has changed yet.
+                reserved_names.difference_update(new_names)
+                raise
             except RefusedError:
                 # The rollback must not mark this server's hashes superseded, or its groups shared.
                 for actual in await role_sql.read_roles(self._server, new_names):
@@ -202,6 +209,8 @@ class RoleRegistry:
                     if is_group or actual.verifier != roles[actual.name].verifier:
                         reserved_names.discard(actual.name)
                 raise
+
+        await self.access_check.run_role_change(copy, self._lock, define_roles)
 
     async def _import_definitions(
         self, copy: CopyId, required: DatabaseRoles, roles: dict[str, DatabaseRole]

@@ -1,17 +1,17 @@
 """Refuses a move whose roles would gain access to the databases that the target already has."""
 
 import asyncio
-from collections.abc import Collection
-from dataclasses import dataclass
-from typing import NamedTuple
+from collections.abc import Collection, Mapping
 
-from tenantshift.concurrency.tasks import map_concurrently
-from tenantshift.handoff.ledger import LocalLedger
-from tenantshift.postgres.access.activity import read_activity
-from tenantshift.postgres.access.boundary import inspect_grantees, read_connect_grants
+from tenantshift.postgres.access.boundary import read_connect_grants
+from tenantshift.postgres.access.grant_inspector import (
+    FrozenDatabaseError,
+    Grantees,
+    GrantInspector,
+    PendingInspection,
+)
 from tenantshift.postgres.schema.roles import refuse_conflict
 from tenantshift.postgres.sql.server import PostgresServer
-from tenantshift.postgres.sql.session import SessionLostError
 from tenantshift.postgres.state.names import DatabaseNames, parse_database_name
 from tenantshift.protocol.access import (
     DATA_ROLES,
@@ -21,10 +21,11 @@ from tenantshift.protocol.access import (
     RoleGraph,
     describe_gain,
 )
-from tenantshift.protocol.errors import MoveWaitingError
+from tenantshift.protocol.errors import MoveWaitingError, TenantshiftError
 from tenantshift.protocol.types import CopyId
 
-MAX_CONCURRENT_INSPECTIONS = 4
+ATTEMPT_WAIT_SECONDS = 0.1
+"""An attempt of an import holds a lock, so it waits only this long for inspections."""
 
 # OFFSET forces an index scan, which ends at the first match.
 _FIRST_USE_QUERY = """
@@ -34,26 +35,40 @@ SELECT datname FROM (
         SELECT oid FROM pg_authid WHERE rolname = %s) OFFSET 0) uses
 JOIN pg_database d ON d.oid = dbid WHERE datname = ANY(%s::name[]) LIMIT 1
 """
-_IS_OPEN_QUERY = "SELECT FROM pg_database WHERE datname = %s AND datallowconn"
 
 
-class GranteeInspection(NamedTuple):
-    start_time: float
-    activity: str | None  # as from `read_activity`, before the inspection
-    grantees: frozenset[str]  # as from `inspect_grantees`
+class InspectionsPendingError(MoveWaitingError):
+    """`ResidentCheck.wait_for_inspections` returns when another attempt can finish."""
 
 
-@dataclass
 class ResidentCheck:
-    """One attempt of an import, or all moves of one dry run."""
+    """All attempts of one change of an import's roles, or all moves of one dry run.
 
-    server: PostgresServer
-    ledger: LocalLedger
-    names: DatabaseNames
-    inspections: dict[CopyId, GranteeInspection]  # shared by all checks of the server
-    start_time: float  # of the first attempt, so that each further one makes progress
-    deadline: float | None  # None for a dry run, which also skips the frozen databases
-    _boundaries: dict[str, Boundary] | None = None
+    It sees each grant that was committed before its creation, and inspects no database twice.
+    """
+
+    def __init__(
+        self,
+        server: PostgresServer,
+        names: DatabaseNames,
+        inspector: GrantInspector,
+        is_dry_run: bool = False,
+    ) -> None:
+        """A dry run waits for all inspections, and skips the frozen databases."""
+        self._server = server
+        self._names = names
+        self._inspector = inspector
+        self._is_dry_run = is_dry_run
+        self._start_time = asyncio.get_running_loop().time()
+        self._boundaries: dict[str, Boundary] | None = None
+        self._grantees: dict[CopyId, Grantees] = {}
+        self._pending: dict[CopyId, PendingInspection] = {}
+        self.is_waiting = False
+        """Whether the latest attempt ended because an inspection was unfinished or had failed."""
+
+    def start_attempt(self) -> None:
+        """Only the inspections remain from earlier attempts."""
+        self._boundaries, self.is_waiting = None, False
 
     async def refuse_gains(
         self, before: RoleGraph, after: RoleGraph, logins: list[str], shared_groups: Collection[str]
@@ -77,8 +92,8 @@ class ResidentCheck:
 
     async def _read_boundaries(self) -> dict[str, Boundary]:
         if self._boundaries is None:
-            names = [n for n in await self.names.list_databases() if not parse_database_name(n)]
-            self._boundaries = await read_connect_grants(self.server, names)
+            names = [n for n in await self._names.list_databases() if not parse_database_name(n)]
+            self._boundaries = await read_connect_grants(self._server, names)
         return self._boundaries
 
     async def _find_grant(self, role: str, databases: list[str]) -> str | None:
@@ -89,53 +104,54 @@ class ResidentCheck:
                 return database
         if role == PUBLIC or role.startswith("pg_"):
             return await self._find_unrecorded_grant(role, databases)
-        return next(iter(await self.server.fetch_column(_FIRST_USE_QUERY, role, databases)), None)
+        return next(iter(await self._server.fetch_column(_FIRST_USE_QUERY, role, databases)), None)
 
     async def _find_unrecorded_grant(self, role: str, databases: list[str]) -> str | None:
-        """Inspect those of `databases` that are tenants, unless they provably have not changed."""
-        state, all_copies = self.ledger.state, self.names.get_copies_by_name()
-        for copy in self.inspections.keys() - state.copies.keys():
-            del self.inspections[copy]
-        copies = {name: all_copies[name] for name in databases if name in all_copies}
-        activities = await read_activity(self.server, list(copies))
-        found, outdated = [], []
-        for database, copy in copies.items():
-            inspection = self.inspections.get(copy)
-            if not (inspection and self._is_current(inspection, activities.get(database))):
-                outdated.append(database)
-            elif role in inspection.grantees:
-                found.append(database)
+        """Only those of `databases` count that are tenants."""
+        all_copies = self._names.get_copies_by_name()
+        names = {all_copies[name]: name for name in databases if name in all_copies}
+        await self._request_grantees(names)
+        try:
+            await self.wait_for_inspections(None if self._is_dry_run else ATTEMPT_WAIT_SECONDS)
+        except MoveWaitingError:
+            if not self._find_grantee(role, names):
+                self.is_waiting = True
+                raise
+        return self._find_grantee(role, names)
 
-        async def check_database(database: str) -> None:
-            copy, activity = copies[database], activities.get(database)
-            if not found and role in await self._inspect_database(database, copy, activity):
-                found.append(database)
-
-        await map_concurrently(check_database, outdated, MAX_CONCURRENT_INSPECTIONS)
+    def _find_grantee(self, role: str, names: Mapping[CopyId, str]) -> str | None:
+        found = (name for copy, name in names.items() if role in self._grantees.get(copy, ()))
         return min(found, default=None)
 
-    def _is_current(self, inspection: GranteeInspection, activity: str | None) -> bool:
-        is_unchanged = activity is not None and activity == inspection.activity
-        return is_unchanged or inspection.start_time >= self.start_time
+    async def _request_grantees(self, names: Mapping[CopyId, str]) -> None:
+        known = self._grantees.keys() | self._pending.keys()
+        if unknown := {copy: name for copy, name in names.items() if copy not in known}:
+            results = await self._inspector.request_grantees(unknown, self._start_time)
+            for copy, result in results.items():
+                if isinstance(result, frozenset):
+                    self._grantees[copy] = result
+                else:
+                    self._pending[copy] = result
 
-    async def _inspect_database(
-        self, database: str, copy: CopyId, activity: str | None
-    ) -> frozenset[str]:
-        """Nobody can use a database that is closed, but a frozen one may open again."""
-        start_time = asyncio.get_running_loop().time()
-        if self.deadline is not None and start_time > self.deadline:
-            raise MoveWaitingError("the target is reading the grants of its databases")
-        try:
-            grantees = await inspect_grantees(self.server, database)
-        except SessionLostError as error:
-            is_frozen = self.deadline is not None and copy.tenant in self.ledger.state.exports
-            if is_frozen or await self.server.fetch_rows(_IS_OPEN_QUERY, database):
-                raise MoveWaitingError(
-                    f'the target cannot read the grants of database "{database}": {error}'
-                ) from None
-            return frozenset()
-        self.inspections[copy] = GranteeInspection(start_time, activity, grantees)
-        return grantees
+    async def wait_for_inspections(self, timeout_seconds: float | None) -> None:
+        """Raise the error of a failed inspection, which the next attempt repeats."""
+        if self._pending:
+            await asyncio.wait(self._pending.values(), timeout=timeout_seconds)
+        errors: list[TenantshiftError] = []
+        for copy in [copy for copy, inspection in self._pending.items() if inspection.done()]:
+            result = self._pending.pop(copy).result()
+            if isinstance(result, frozenset):
+                self._grantees[copy] = result
+            elif self._is_dry_run and isinstance(result, FrozenDatabaseError):
+                self._grantees[copy] = frozenset()
+            else:
+                errors.append(result)
+        if errors:
+            raise errors[0]
+        if self._pending:
+            raise InspectionsPendingError(
+                f"the target is reading the grants of {len(self._pending)} of its databases"
+            )
 
 
 def _collect_gains(

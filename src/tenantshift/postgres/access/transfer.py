@@ -152,6 +152,7 @@ class AccessImport:
         """Return once no request can store the import's name any more."""
         async with self._lock:
             self._is_closed = True
+            self._registry.access_check.discard_inspections(self._copy)
 
     async def _store_access(self, access: TenantAccess) -> None:
         self._access = None
