@@ -39,6 +39,8 @@ from tenantshift.protocol.network import Network
 
 POLL_INTERVAL_SECONDS = 0.1
 CHECK_INTERVAL_SECONDS = 0.25
+HEALTHY_CHECK_INTERVAL_SECONDS = 1.0
+"""While all members serve. A check is two gRPC calls, and costs about 10 ms of CPU."""
 PEER_TIMEOUT_SECONDS = 1.0
 RESTART_DELAY_SECONDS = 0.25
 JOIN_OFFSET_SECONDS = 0.1
@@ -225,7 +227,11 @@ class EtcdSupervisor:
             if rules.should_stop(self.status, peers, self._get_time() - self._state_since):
                 raise UnavailableError(f"leaving the cluster in state={self._state}; peers={peers}")
             await self._serve_only_with_two_voters()
-            await process.sleep_while_running(CHECK_INTERVAL_SECONDS)
+            states = [status.state for status in (self.status, *peers)]
+            is_healthy = states.count(MemberState.SERVING) == MEMBER_COUNT
+            await process.sleep_while_running(
+                HEALTHY_CHECK_INTERVAL_SECONDS if is_healthy else CHECK_INTERVAL_SECONDS
+            )
 
     async def _serve_only_with_two_voters(self) -> None:
         """A peer can remove a learner that was just promoted, and leave this voter alone."""
