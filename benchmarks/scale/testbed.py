@@ -24,7 +24,7 @@ from benchmarks.scale.workers import Region, WorkerPool, start_workers
 from tenantshift.launcher.state import StateDirectory
 from tenantshift.runtime.credentials import read_credentials
 from tenantshift.verification.admin_client import CheckerAdminClient
-from tenantshift.verification.cluster import create_cluster_directory
+from tenantshift.verification.cluster import LocalCluster, create_cluster_directory
 from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.polling import wait_until
 
@@ -175,7 +175,7 @@ def start_servers(
     process_count: int,
     profiles: dict[str, ServerProfile] | None = None,
 ) -> Iterator[Testbed]:
-    region, endpoints = _read_region(cluster, region_name), cluster.get_endpoints(region_name)
+    region, endpoints = read_region(cluster, region_name), cluster.get_endpoints(region_name)
     names, start_time = list(tenants_by_server), time.monotonic()
     profiles = profiles or dict.fromkeys(names, ServerProfile())
     host_type = functools.partial(ServerHost, replica_count=replica_count, profiles=profiles)
@@ -193,7 +193,7 @@ def start_servers(
         yield testbed
 
 
-def _read_region(cluster: ControlPlaneCluster, name: str) -> Region:
+def read_region(cluster: LocalCluster, name: str) -> Region:
     state = StateDirectory(cluster.state_directory)
     cluster_file = state.read_cluster_file()
     addresses = [
