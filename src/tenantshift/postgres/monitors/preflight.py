@@ -7,12 +7,15 @@ from functools import partial
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.postgres.access.indirect_roles import read_all_roles
 from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.monitors.upgrade_preflight import UpgradePreflight
 from tenantshift.postgres.moves.driver import PostgresDriver
+from tenantshift.postgres.restricted.blockers import find_read_blockers, find_restore_blockers
+from tenantshift.postgres.restricted.owners import provide_owner_rights
 from tenantshift.postgres.schema import unsupported
 from tenantshift.postgres.schema.differences import DIFFERENCE_KINDS
 from tenantshift.postgres.schema.environment import (
@@ -49,6 +52,7 @@ class _Requirements(Struct, frozen=True):
     settings: set[str]
     database: str
     environment: DatabaseEnvironment
+    restricted_findings: list[Finding] = []  # for a target whose agent is no superuser
 
 
 class Preflight:
@@ -87,6 +91,9 @@ class Preflight:
                 if not include_requirements:
                     return preflight.DatabaseFacts(findings, features, disconnection_cause=cause)
                 requirements = await self._read_requirements(session, database, features)
+                if all(finding.severity != "error" for finding in findings):
+                    restricted = await self._find_restricted_problems(session, database)
+                    requirements = replace(requirements, restricted_findings=restricted)
             return preflight.DatabaseFacts(
                 findings, [], msgspec.msgpack.encode(requirements), cause
             )
@@ -99,12 +106,24 @@ class Preflight:
 
     async def _find_source_problems(self, session: SqlSession, database: str) -> list[Finding]:
         blockers = await unsupported.find_blockers(self._server, session)
+        if not session.is_superuser:
+            blockers += await find_read_blockers(session)
         findings = [Finding("error", *item) for item in blockers]
-        findings = findings or await self._trials.find_restore_problems(session, database)
+        if session.is_superuser and not findings:
+            findings = await self._trials.find_restore_problems(session, database)
         if function := await session.fetch_value(_CONFIRMATION_FUNCTION_QUERY):
             fix = f"GRANT EXECUTE ON FUNCTION {function} TO each role that clients use"
             findings.append(Finding("warning", "some roles cannot confirm the primary", fix))
         return findings
+
+    async def _find_restricted_problems(self, session: SqlSession, database: str) -> list[Finding]:
+        """Return what prevents a move to a server whose agent is no superuser."""
+        blockers = await find_read_blockers(session) if session.is_superuser else []
+        blockers += await find_restore_blockers(session)
+        if blockers or session.is_superuser:
+            return [Finding("error", *item) for item in blockers]
+        await provide_owner_rights(self._server, database)
+        return await self._trials.find_restore_problems(session, database)
 
     async def _read_requirements(
         self, session: SqlSession, database: str, features: list[str]
@@ -129,6 +148,8 @@ class Preflight:
                 *await _convert_refusal(check_preloaded_libraries(server, required.settings)),
                 *await _convert_refusal(check_environment(server, required.environment)),
             ]
+            if not server.capabilities.is_superuser:
+                findings += required.restricted_findings
             if required.database in unmanaged_databases:
                 findings += await _convert_refusal(
                     self._driver.names.check_name_unused(required.database)

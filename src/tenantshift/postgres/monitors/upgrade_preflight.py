@@ -1,17 +1,19 @@
 """Runs the checks of a move to another major version in advance, for `doctor` and dry runs."""
 
 import asyncio
-import contextlib
 from collections import OrderedDict
 from functools import partial
 from typing import NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.postgres.moves.driver import PostgresDriver
-from tenantshift.postgres.schema.confinement import create_substitute_role
+from tenantshift.postgres.restricted.blockers import find_read_blockers
+from tenantshift.postgres.restricted.owners import provide_owner_rights
+from tenantshift.postgres.schema.confinement import SUBSTITUTE_ROLE, create_substitute_role
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.properties import DatabaseProperties, read_properties
 from tenantshift.postgres.schema.roles import read_database_roles
@@ -101,10 +103,13 @@ class UpgradePreflight:
         """Return None for a database that cannot move at all, which `InspectDatabases` reports."""
         server = self._server
         properties = await read_properties(server, database)
+        await provide_owner_rights(server, database)
         roles = await read_schema_roles(server, database)
         async with open_watched_session(server, database, properties.client_encoding) as session:
             analysis = await begin_trial_analysis(self._driver.schemas, session, roles)
             if await find_blockers(server, session):
+                return None
+            if not session.is_superuser and await find_read_blockers(session):
                 return None
             dumped = await dump_trial_schema(session, analysis, properties)
             if not (schema := self._schemas.get((dumped.fingerprint, target_version))):
@@ -171,9 +176,8 @@ class UpgradePreflight:
             async with server.borrow_session() as session:
                 await create_substitute_role(session)
             restore = self._driver.templates.restore_temporarily
-            async with restore(properties, upgrade.schema, upgrade.footprint) as database:
-                session = await server.open_session(database, properties.client_encoding)
-                with contextlib.closing(session):
-                    body_errors = await validate_function_bodies(session, search_path)
+            properties, roles = replace(properties, owner=SUBSTITUTE_ROLE), [SUBSTITUTE_ROLE]
+            async with restore(properties, upgrade.schema, upgrade.footprint, roles) as session:
+                body_errors = await validate_function_bodies(session, search_path)
             _store_bounded(self._trials, key, _Trial(get_time(), body_errors))
         return body_errors

@@ -46,6 +46,10 @@ class CopySource(Protocol):
 class CopyTarget(Protocol):
     """Stores what one transfer sends. An earlier one may have left a partial or complete copy."""
 
+    @property
+    def has_new_type_oids(self) -> bool:
+        """Whether the gateways must end the tenant's sessions, whose clients cache those OIDs."""
+
     async def apply_batch(self, request: ApplyBatch) -> list[str] | None:
         """Return the results of the batch's steps, or None while they are still running."""
 

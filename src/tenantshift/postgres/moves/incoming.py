@@ -83,6 +83,9 @@ class IncomingMove:
             raise build_interruption_error(self._copy)
         self._target.check_freeze_point(msgspec.msgpack.decode(point.changes, type=FreezePoint))
         names = self._context.names
+        if self._target.has_new_type_oids:
+            entry = names.get_entry(self._copy)._replace(types_epoch=self._copy.epoch)
+            await names.store_entry(self._copy, entry)
         name_check = names.check_name_unused(names.get_original_name(self._copy))
         await gather_all(
             [self._access.verify_access(), name_check, self._feeds.create_slots(point.digest)]

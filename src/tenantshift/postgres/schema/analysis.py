@@ -46,7 +46,7 @@ MAX_DUMP_WAIT_SECONDS = 3.0
 # What a fingerprint covers and a stamp does not.
 _CONTEXT_QUERY = """
 SELECT oid, dattablespace, current_setting('client_encoding'),
-    ARRAY(SELECT concat(oid, ' ', rolname) FROM pg_authid WHERE rolsuper ORDER BY 1),
+    ARRAY(SELECT concat(oid, ' ', rolname) FROM pg_roles WHERE rolsuper ORDER BY 1),
     ARRAY(SELECT concat(oid, ' ', spcname) FROM pg_tablespace ORDER BY 1),
     ARRAY(SELECT oid FROM pg_class WHERE NOT relispopulated ORDER BY 1)
 FROM pg_database WHERE datname = current_database()

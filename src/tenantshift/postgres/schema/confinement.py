@@ -29,6 +29,7 @@ $$ BEGIN
     IF to_regrole('{SUBSTITUTE_ROLE}') IS NULL THEN CREATE ROLE {SUBSTITUTE_ROLE}; END IF;
 EXCEPTION WHEN duplicate_object OR unique_violation THEN END $$
 """
+_IS_SUBSTITUTE_MEMBER_QUERY = f"SELECT pg_has_role('{SUBSTITUTE_ROLE}', 'SET')"
 # Each row has a catalog change and its reverse. As SECURITY DEFINER, a tenant's function has its
 # owner's rights, and none on the table. The substitute may use each schema that an ordinary role
 # was granted, and each superuser's function that has neither effects nor its owner's rights.
@@ -107,10 +108,19 @@ SELECT concat(sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples
 """
 
 
+def build_trigger_suppression(session: SqlSession) -> list[str]:
+    """Without a superuser, a move refuses a database that has an enabled event trigger."""
+    return [SUPPRESS_EVENT_TRIGGERS] if session.is_superuser else []
+
+
 async def create_substitute_role(session: SqlSession) -> None:
     await session.execute(
         f"DO LANGUAGE {await provide_language(session)} {_CREATE_SUBSTITUTE_ROLE}"
     )
+    if not (session.is_superuser or await session.fetch_value(_IS_SUBSTITUTE_MEMBER_QUERY)):
+        await session.execute(
+            f"GRANT {SUBSTITUTE_ROLE} TO CURRENT_USER WITH INHERIT TRUE, SET TRUE"
+        )
 
 
 @contextlib.asynccontextmanager

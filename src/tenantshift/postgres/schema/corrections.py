@@ -104,7 +104,7 @@ UNION ALL SELECT format('UPDATE pg_proc SET proconfig = %L WHERE oid = %L::regpr
             SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e')))
 """
 # Before version 17, a multirange type keeps its creator as owner when its range type gets another.
-_MULTIRANGE_OWNERS = """
+MULTIRANGE_OWNER_SCRIPT = """
 DO $$ DECLARE statement text; BEGIN
     FOR statement IN
         SELECT format('ALTER TYPE %s OWNER TO %s', m.oid::regtype, r.typowner::regrole)
@@ -123,7 +123,7 @@ async def build_correction_script(session: SqlSession) -> str:
         statements.append(OWNER_MAINTAIN_SCRIPT)
     renames = await build_rename_script(session)
     trigger_order = await build_trigger_order_script(session)
-    script = "".join([*statements, renames, trigger_order, _MULTIRANGE_OWNERS])
+    script = "".join([*statements, renames, trigger_order, MULTIRANGE_OWNER_SCRIPT])
     if await session.fetch_rows("SELECT FROM pg_language WHERE lanname = 'plpgsql'"):
         return script
     # Every new database has it, but a patched template may not.

@@ -18,10 +18,12 @@ _MONITORING_SETTING = re.compile(
 _SECRET_SETTING = re.compile(r"\..*(secret|passw|token|key|salt|credential)")
 _EXTENSIONS_BY_PREFIX = {"hnsw": "vector", "ivfflat": "vector", "cron": "pg_cron"}
 _SUPERUSER_SETTINGS = "('session_replication_role', 'lo_compat_privileges')"
+_FILE_SETTINGS = "pg_file_settings WHERE applied"
+_KNOWN_FILE_SETTINGS = "pg_settings WHERE source = 'configuration file'"
 # In ascending order of precedence. A custom setting is that of an extension or an application.
 _OTHER_SETTINGS_QUERY = f"""
 SELECT lower(name), value FROM (
-    SELECT 1, name, setting FROM pg_file_settings WHERE applied AND strpos(name, '.') > 0
+    SELECT 1, name, setting FROM {{}} AND strpos(name, '.') > 0
     UNION ALL SELECT 2, name, setting FROM pg_settings
     WHERE name IN {_SUPERUSER_SETTINGS} OR strpos(name, '.') > 0 AND source = 'command line'
     UNION ALL SELECT 3, name, substr(item, length(name) + 2)
@@ -39,7 +41,8 @@ WHERE context <> 'user' AND strpos(name, '.') > 0 AND name <> 'plpgsql.variable_
 
 async def read_result_defaults(server: PostgresServer) -> dict[str, str]:
     defaults = await server.read_default_settings()
-    others = dict(await server.fetch_rows(_OTHER_SETTINGS_QUERY))
+    files = _FILE_SETTINGS if server.capabilities.is_superuser else _KNOWN_FILE_SETTINGS
+    others = dict(await server.fetch_rows(_OTHER_SETTINGS_QUERY.format(files)))
     others = {name: value for name, value in others.items() if not _MONITORING_SETTING.match(name)}
     if any("." in name for name in others):
         for name in await server.fetch_column(_RESTRICTED_SETTINGS_QUERY):
@@ -71,6 +74,8 @@ async def compare_defaults(
         unused = {*available, *_EXTENSIONS_BY_PREFIX.values()}.difference(extensions)
         names = [n for n in names if n not in restricted and _get_extension(n) not in unused]
     carried = [name for name in names if name in expected and not _SECRET_SETTING.search(name)]
+    if not target.capabilities.is_superuser:
+        carried = [name for name in carried if name in _RESULT_SETTINGS]
     return [f"{n}={source_defaults[n]}" for n in carried], [n for n in names if n not in carried]
 
 

@@ -9,6 +9,7 @@ from tenantshift.protocol.postgres import Finding
 DIFFERENCE_KINDS = (
     *("collation", "file", "index", "oid", "setting", "zone"),
     *("body", "built-in", "path", "publication", "release", "stemmer"),
+    *("owner", "refresh", "types"),
 )
 """A difference that depends on the rows or on the target has the name `KIND:OBJECT`."""
 

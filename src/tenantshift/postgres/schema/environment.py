@@ -72,12 +72,19 @@ async def read_environment(
         defaults,
         properties.settings.get("", []),
         await session.fetch_value(_EXTENSIONS_QUERY),
-        dict(await server.fetch_rows(_FILES_QUERY, list(files))),
+        await _hash_files(server, files),
         {file for file, is_versioned in files.items() if is_versioned},
         {zone: await _hash_zone(server, zone) for zone in list_time_zones(settings, defaults)},
         await probe_collations(server, session) if has_probes else {},
         await read_accepted_differences(session),
     )
+
+
+async def _hash_files(server: PostgresServer, names: Collection[str]) -> dict[str, str | None]:
+    """Only a superuser can read them. A managed service has only those of its packages."""
+    if not server.capabilities.is_superuser:
+        return {}
+    return dict(await server.fetch_rows(_FILES_QUERY, list(names)))
 
 
 def list_time_zones(settings: Collection[str], defaults: Mapping[str, str]) -> set[str]:
@@ -103,7 +110,7 @@ async def check_environment(target: PostgresServer, source: DatabaseEnvironment)
         for name in different
     }
     ignored_files = source.versioned_files if source.major_version != target.major_version else ()
-    for file, actual in await target.fetch_rows(_FILES_QUERY, list(source.file_hashes)):
+    for file, actual in (await _hash_files(target, source.file_hashes)).items():
         if source.file_hashes[file] not in (actual, None) and file not in ignored_files:
             problems[f"file:{file}"] = (
                 f"the text search file {file} differs on the target: make the files equal"

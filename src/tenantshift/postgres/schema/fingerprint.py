@@ -39,6 +39,7 @@ LEFT JOIN pg_get_catalog_foreign_keys() ON fktable = c.oid AND fkcols = ARRAY[at
     AND pktable IN ('pg_authid'::regclass, 'pg_tablespace'::regclass)
 WHERE c.oid < 12000 AND relkind = 'r' AND NOT relisshared
     AND relname !~ '^pg_(largeobject|statistic$|statistic_ext_data)'
+    AND has_table_privilege(c.oid, 'SELECT')
 GROUP BY c.oid ORDER BY 1
 """
 _DATA_COLUMNS = {
@@ -92,8 +93,8 @@ _ROLES = "$roles"
 # The second column has the types whose constants are an OID. The third has those whose constants
 # contain none, or one that is printed as a number.
 _CONTEXT_QUERY = """
-SELECT concat(getdatabaseencoding(), ARRAY(SELECT rolname FROM pg_authid WHERE rolsuper ORDER BY 1),
-        ARRAY(SELECT array_position(%s::oid[], oid) FROM pg_authid WHERE rolsuper ORDER BY 1)),
+SELECT concat(getdatabaseencoding(), ARRAY(SELECT rolname FROM pg_roles WHERE rolsuper ORDER BY 1),
+        ARRAY(SELECT array_position(%s::oid[], oid) FROM pg_roles WHERE rolsuper ORDER BY 1)),
     ARRAY(SELECT oid FROM pg_type
           WHERE typtype = 'e' OR oid < 10000 AND typname ~ '^reg' AND typname <> 'regrole'),
     ARRAY(SELECT oid FROM pg_type WHERE CASE WHEN oid >= 10000 THEN (typtype, typelem) = ('b', 0)

@@ -427,7 +427,7 @@ _OTHER_KINDS = (
         f"srvtype, srvversion, {_hash_options('srvoptions')}, " + _format_access("srv", "'S'"),
     ),
     _Kind(
-        "pg_user_mapping o JOIN pg_foreign_server s ON s.oid = umserver WHERE true",
+        "(SELECT *, umid AS oid, xid '0' AS xmin FROM pg_user_mappings) o WHERE true",
         f"""'user mapping on server', srvname, 'for', {_format_role("umuser")},
             {_hash_options("umoptions")}""",
     ),
@@ -517,7 +517,7 @@ def build_inventory_query(role_oids: list[int], scope: InventoryScope) -> str:
     WITH last_initial_xid AS ({"SELECT -1" if scope is InventoryScope.ALL else LAST_INITIAL_XID}),
     roles AS (
         SELECT jsonb_object_agg(oid, label) AS labels FROM (
-            SELECT oid, 'superuser' FROM pg_authid WHERE rolsuper
+            SELECT oid, 'superuser' FROM pg_roles WHERE rolsuper
             UNION ALL SELECT oid, concat('$', position)
             FROM unnest(ARRAY{role_oids}::oid[]) WITH ORDINALITY numbered(oid, position)
         ) labeled(oid, label)),

@@ -25,6 +25,8 @@ async def check_preloaded_libraries(server: PostgresServer, settings: Iterable[s
 
 
 async def _is_available(server: PostgresServer, name: str, value: str) -> bool:
+    if not server.capabilities.is_superuser:  # It can list no directory, and load no library.
+        return not name.endswith("_preload_libraries")
     if name == "local_preload_libraries":  # Any role can set it, but only to a plugin.
         plugin = value.removeprefix(_PLUGIN_DIRECTORY)
         return "/" not in plugin and bool(await server.fetch_rows(_PLUGIN_QUERY, plugin))

@@ -132,6 +132,23 @@ async def reset_properties(server: PostgresServer, database: str) -> None:
     )
 
 
+async def revoke_properties(server: PostgresServer, database: str) -> None:
+    """Remove the grants and the roles' settings with commands, which need no superuser."""
+    properties, target = (
+        await read_properties(server, database),
+        f"DATABASE {quote_identifier(database)}",
+    )
+    grantees = {grant.grantee and quote_identifier(grant.grantee) for grant in properties.grants}
+    await server.execute(
+        *(f"REVOKE ALL ON {target} FROM {name or 'PUBLIC'} CASCADE" for name in grantees),
+        *(
+            f"ALTER ROLE {quote_identifier(r)} IN {target} RESET ALL"
+            for r in properties.settings
+            if r
+        ),
+    )
+
+
 def _build_setting_change(subject: str, setting: str) -> str:
     """SET would normalize the spaces and quotes of a path that was stored with FROM CURRENT."""
     name, _, value = setting.partition("=")

@@ -46,6 +46,7 @@ ON CONFLICT (database_oid) DO UPDATE SET oids = excluded.oids RETURNING 1
 _SKIP_QUERY = """
 SELECT max(pg_nextoid('pg_am', 'oid', 'pg_am_oid_index')) FROM generate_series(1, %s::int)
 """
+_RESTRICTED_SKIP_QUERY = "SELECT max(lo_create(0)) FROM generate_series(1, %s::int)"
 # PostgreSQL gives no relation an OID that pg_class has. Autovacuum ignores composite types.
 _RESERVATION_QUERY = """
 WITH placeholders AS (
@@ -91,6 +92,17 @@ async def release_oids(session: SqlSession) -> None:
     await session.execute(_RELEASE_STATEMENT)
 
 
+async def _take_oids(server: PostgresServer, count: int) -> int:
+    """Return the last one. Without a superuser, large objects take them and are rolled back."""
+    if server.capabilities.is_superuser:
+        return int((await server.fetch_column(_SKIP_QUERY, count))[0])
+    async with server.borrow_session() as session:
+        await session.execute("BEGIN")
+        counter: int = await session.fetch_value(_RESTRICTED_SKIP_QUERY, count)
+        await session.execute("ROLLBACK")
+    return counter
+
+
 def _find_unused_range(sorted_oids: list[int], start: int, length: int) -> int:
     """Return the first value from `start` with no OID within `length` after it, or the margin."""
     for oid in sorted_oids:
@@ -109,7 +121,7 @@ async def skip_former_oids(server: PostgresServer, oids: list[int], file_count: 
         total_count += skip_count
         if total_count > MAX_SKIPPED_OID_COUNT:
             return False
-        (counter,) = await server.fetch_column(_SKIP_QUERY, skip_count)
+        counter = await _take_oids(server, skip_count)
         skip_count = _find_unused_range(oids, counter, OIDS_PER_FILE * file_count) - counter
     return True
 
@@ -124,11 +136,13 @@ class FormerOidMonitor:
 
     async def advance_counter(self) -> None:
         server = self._server
+        if not server.capabilities.is_superuser:  # The gateways still detect a reused OID.
+            return
         if rows := await server.fetch_rows(_ROUNDED_OIDS_QUERY, _format_array(self._database_oids)):
             self._database_oids += [database_oid for database_oid, _ in rows]
             self._sorted_oids = sorted(set(self._sorted_oids).union(*(oids for _, oids in rows)))
         if self._sorted_oids:
-            (counter,) = await server.fetch_column(_SKIP_QUERY, 1)
+            counter = await _take_oids(server, 1)
             end = _find_unused_range(self._sorted_oids, counter, LOOKAHEAD_OID_COUNT)
             if end > counter:
-                await server.fetch_column(_SKIP_QUERY, min(end - counter, MAX_SKIPS_PER_CALL))
+                await _take_oids(server, min(end - counter, MAX_SKIPS_PER_CALL))

@@ -21,6 +21,7 @@ from tenantshift.postgres.schema.schema_roles import SchemaRole
 from tenantshift.postgres.schema.script import (
     STATEMENT_PREFIX,
     has_storage_setting,
+    is_setting,
     split_script,
     split_statements,
 )
@@ -44,7 +45,6 @@ UNDUMPED_CHANGE_FIX = "undo the change to that object, or create the object agai
 _DISABLE_TRIGGERS = "SET session_replication_role = replica"
 # The other two are the start-up options of `run_client_program`.
 _SCRIPT_SESSION_SETUP = _DISABLE_TRIGGERS, "SET search_path = public", "SET lock_timeout = 0"
-_SETTING = re.compile(STATEMENT_PREFIX + rb"(?:SET \w+ = |SELECT pg_catalog\.set_config)")
 _NAME = rb'(?:"[^"]*"|[^\s"])++'
 _INDEX = re.compile(
     STATEMENT_PREFIX
@@ -125,6 +125,22 @@ def join_batches(pieces: list[bytes]) -> Iterator[bytes]:
             yield piece[:-1] + rb"\;" if continues else piece
 
 
+async def run_groups(
+    session: SqlSession,
+    pieces: list[bytes],
+    remaining_groups: deque[list[int]],
+    admit_statement: Callable[[], contextlib.AbstractAsyncContextManager[None]],
+) -> None:
+    """Clear the pieces that succeed. The others run again, in the script's order."""
+    while remaining_groups:
+        positions = remaining_groups.popleft()
+        with contextlib.suppress(SqlError):
+            async with admit_statement():
+                await session.execute(b"".join(pieces[p] for p in positions).decode())
+            for position in positions:
+                pieces[position] = b""
+
+
 class SchemaVerifier:
     """Databases with one fingerprint have the same inventory, so only the first one lists it."""
 
@@ -165,30 +181,20 @@ class SchemaRestorer:
         start, uses_psql = 0, await self._can_use_psql()
         for stage in [*await asyncio.to_thread(plan_parallel_stages, pieces), []]:
             end = stage[0][0] if stage else len(pieces)
-            settings = filter(_SETTING.match, pieces[:start])
+            settings = filter(is_setting, pieces[:start])
             batches = join_batches(pieces[start:end]) if uses_psql else pieces[start:end]
             await self.run_script(database, b"".join([*settings, *batches]))
             await self._run_stage(database, pieces, stage)
             start = end
 
     async def _run_stage(self, database: str, pieces: list[bytes], stage: Stage) -> None:
-        """Clear the pieces that succeed. The others run again, in the script's order."""
         remaining_groups = deque(stage)
-
-        async def run_groups(session: SqlSession) -> None:
-            while remaining_groups:
-                positions = remaining_groups.popleft()
-                with contextlib.suppress(SqlError):
-                    async with self._admit_statement():
-                        await session.execute(b"".join(pieces[p] for p in positions).decode())
-                    for position in positions:
-                        pieces[position] = b""
 
         async def run_session() -> None:
             async with self._paced_session_slots if self._has_traffic() else self._session_slots:
                 if remaining_groups:
                     with contextlib.closing(await self._server.open_session(database)) as session:
-                        await run_groups(session)
+                        await run_groups(session, pieces, remaining_groups, self._admit_statement)
 
         session_count = min(math.ceil(len(stage) / TABLES_PER_SESSION), MAX_SESSION_COUNT)
         await gather_all(run_session() for _ in range(session_count))

@@ -14,13 +14,14 @@ from tenantshift.protocol.errors import RefusedError
 # Any order is correct. This one gives the same position to roles that have the same function.
 _SCHEMA_ROLES_QUERY = """
 SELECT r.oid, rolname
-FROM pg_shdepend JOIN pg_authid r ON (r.tableoid, r.oid) = (refclassid, refobjid)
+FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid AND refclassid = 'pg_authid'::regclass
 WHERE dbid = (SELECT oid FROM pg_database WHERE datname = %s)
     AND classid <> 'pg_largeobject'::regclass AND NOT rolsuper
+    AND NOT starts_with(rolname, 'tenantshift_import_')
 GROUP BY 1, 2 ORDER BY count(*) FILTER (WHERE deptype = 'o') DESC, count(*) DESC, rolname
 """
 _NAMED_ROLES_QUERY = """
-SELECT oid, rolname FROM pg_authid WHERE rolname = ANY(%s::name[])
+SELECT oid, rolname FROM pg_roles WHERE rolname = ANY(%s::name[])
 """
 _ROLE_COLUMNS_QUERY = """
 SELECT relname, attname, atttypid::regtype::text

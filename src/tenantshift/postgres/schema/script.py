@@ -24,6 +24,7 @@ _CONSTRAINT = re.compile(
 )
 _OPAQUE_TOKEN = re.compile(OPAQUE_TOKEN, re.DOTALL)
 _BLOCK_TOKEN = re.compile(rb"[()]|\b(?:BEGIN ATOMIC|CASE|END)\b")
+_SETTING = re.compile(STATEMENT_PREFIX + rb"(?:SET \w+ = |SELECT pg_catalog\.set_config)")
 _RESTRICTION = re.compile(rb"\\(?:un)?restrict \w+")
 _ENTRY_HEADER = re.compile(rb"(?:\s|--[^\n]*\n)*-- TOC entry \d+ \(class (\d+) OID (\d+)\)\n")
 _STORAGE_SETTING = re.compile(rb"""\nSET default_table(?:space|_access_method) = (?!'';|"heap";)""")
@@ -46,6 +47,16 @@ class DumpEntry(NamedTuple):
 def has_storage_setting(script: bytes) -> bool:
     """Return whether `script` selects a tablespace or an access method for later statements."""
     return bool(_STORAGE_SETTING.search(script))
+
+
+def is_setting(statement: bytes) -> bool:
+    return bool(_SETTING.match(statement))
+
+
+def find_entry_address(statement: bytes) -> Address | None:
+    """Return None unless `statement` is the first of its entry."""
+    match = _ENTRY_HEADER.match(statement)
+    return (int(match[1]), int(match[2])) if match else None
 
 
 def find_index_name(text: bytes) -> bytes | None:
@@ -77,8 +88,8 @@ def split_entries(script: bytes) -> list[DumpEntry]:
     groups: list[tuple[Address, list[bytes]]] = [((0, 0), [])]
     omitted = _DEFAULT_COMMENT, *(() if has_storage_setting(script) else _DEFAULT_STORAGE_SETTINGS)
     for piece in split_script(script):
-        if match := _ENTRY_HEADER.match(piece):
-            groups.append(((int(match[1]), int(match[2])), []))
+        if address := find_entry_address(piece):
+            groups.append((address, []))
         if not piece.endswith(omitted):
             groups[-1][1].append(piece)
     return [DumpEntry(address, b"".join(pieces)) for address, pieces in groups]

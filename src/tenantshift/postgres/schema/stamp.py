@@ -36,6 +36,7 @@ class _Catalog(NamedTuple):
     condition: str = "true"
     address: str = "tableoid, oid, 0"  # the arguments of pg_describe_object
     version: str = _ROW_VERSION
+    is_view: bool = False  # without row versions
 
 
 def _describe_relation_catalog(name: str, column: str) -> _Catalog:
@@ -110,6 +111,12 @@ _CATALOGS = (
     _Catalog("pg_statistic_ext", f"stxrelid NOT IN {_IGNORED_RELATIONS}"),
     _Catalog("pg_seclabel", address="classoid, objoid, objsubid"),
     _Catalog("pg_language", IS_PERMANENT_LANGUAGE),
+    _Catalog(
+        "pg_user_mappings",  # Only a superuser can read the catalog itself.
+        address="'pg_user_mapping'::regclass, umid, 0",
+        version="hashtextextended(pg_user_mappings::text, 0)",
+        is_view=True,
+    ),
     _Catalog("pg_enum", address="'pg_type'::regclass, enumtypid, 0"),
     _Catalog("pg_ts_config_map", address="'pg_ts_config'::regclass, mapcfg, 0"),
     *(
@@ -119,7 +126,7 @@ _CATALOGS = (
             ("event_trigger", "extension", "foreign_data_wrapper", "foreign_server"),
             ("opclass", "operator", "opfamily", "policy", "publication", "publication_namespace"),
             ("publication_rel", "transform", "ts_config", "ts_dict", "ts_parser"),
-            ("ts_template", "user_mapping"),
+            ("ts_template",),
         )
         for name in names
     ),
@@ -127,6 +134,7 @@ _CATALOGS = (
 KNOWN_CATALOGS = {catalog.name for catalog in _CATALOGS} | {
     *("pg_largeobject", "pg_largeobject_metadata"),  # copied as rows
     *("pg_statistic", "pg_statistic_ext_data"),  # copied, or computed again
+    "pg_user_mapping",  # read through its view
     "pg_subscription_rel",  # refused with its subscription
 }
 """The catalogs of one database. A move refuses a row in any other."""
@@ -161,7 +169,8 @@ def build_write_queries(oldest_xid: str) -> list[str]:
     """
     is_recent = f"age(xmin) <= (SELECT age(xid '{oldest_xid}'))"
     recent_hash = f"sum(hashtidextended(ctid, int8in(xidout(xmin)))) FILTER (WHERE {is_recent})"
-    return [f"SELECT concat(count(*), ' ', {recent_hash}) FROM {c.name}" for c in _CATALOGS]
+    hashes = {c.name: f"sum({c.version})" if c.is_view else recent_hash for c in _CATALOGS}
+    return [f"SELECT concat(count(*), ' ', {hashes[c.name]}) FROM {c.name}" for c in _CATALOGS]
 
 
 class SchemaStamp(NamedTuple):
@@ -203,7 +212,8 @@ async def check_schema_stamp(session: SqlSession, expected: SchemaStamp) -> None
             change = await session.fetch_value(
                 f"{_WITH_CLAUSE} SELECT pg_describe_object({catalog.address}) FROM {catalog.name} "
                 f"WHERE {catalog.condition} "
-                f"ORDER BY {version} IN (SELECT unnest(%s::int8[])), age(xmin) LIMIT 1",
+                f"ORDER BY {version} IN (SELECT unnest(%s::int8[]))"
+                f"{'' if catalog.is_view else ', age(xmin)'} LIMIT 1",
                 expected.versions,
             )
         raise SchemaChangedError(change)

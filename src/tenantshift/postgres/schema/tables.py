@@ -279,6 +279,13 @@ class SqlTable(Struct, frozen=True, omit_defaults=True):
         return self.is_logged and all(column.has_exact_text for column in self.columns)
 
 
+def omit_view_rows(table: SqlTable) -> SqlTable:
+    """Have a materialized view appear empty, for a target that can only refresh it."""
+    if not table.is_materialized_view:
+        return table
+    return msgspec.structs.replace(table, row_filter="false", is_logged=False)
+
+
 def build_truncation(name: str) -> str:
     """Return statements that empty a table of an import, whatever references it."""
     return _TRUNCATION.format(name, quote_literal(name))

@@ -20,7 +20,7 @@ FROM pg_tablespace t, LATERAL (
     SELECT array_agg(rolname::text ORDER BY rolname),
         array_agg(rolname::text ORDER BY rolname) FILTER (
         WHERE r.oid = spcowner OR r.oid IN (SELECT grantee FROM aclexplode(nullif(spcacl, '{}'))))
-    FROM pg_authid r
+    FROM pg_roles r
     WHERE rolname = ANY(%s::name[]) AND has_tablespace_privilege(r.oid, t.oid, 'CREATE')
 ) roles(creators, grantees)
 WHERE spcname = ANY(%s::name[]) OR oid = ANY(%s::oid[])

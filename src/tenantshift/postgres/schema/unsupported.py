@@ -243,16 +243,16 @@ async def find_blockers(server: PostgresServer, session: SqlSession) -> list[Blo
 
 
 async def refuse_unsupported_objects(server: PostgresServer, session: SqlSession) -> None:
-    _refuse_blockers(await find_blockers(server, session))
+    refuse_blockers(await find_blockers(server, session))
 
 
 async def refuse_shared_objects(server: PostgresServer, database: str) -> None:
     """Look only for the objects that the schema stamp does not cover."""
     rows = await server.fetch_rows(_SHARED_OBJECTS_QUERY.format(quote_literal(database)))
-    _refuse_blockers([Blocker(*row) for row in rows])
+    refuse_blockers([Blocker(*row) for row in rows])
 
 
-def _refuse_blockers(blockers: list[Blocker]) -> None:
+def refuse_blockers(blockers: list[Blocker]) -> None:
     for problem, fix in blockers:
         raise RefusedError(
             f"the database cannot move, because {problem}: {fix}", cause=FailureCause.TENANT

@@ -15,4 +15,6 @@ TABLE analyzed
 
 async def find_analyzed_tables(session: SqlSession, xid: str) -> set[int]:
     """Return the OIDs of at least the tables that transaction `xid` or a later one has analyzed."""
+    if not session.is_superuser:  # The target's autovacuum counts the changed rows.
+        return set()
     return {oid for (oid,) in await session.fetch_rows(_QUERY, xid)}

@@ -13,6 +13,8 @@ from tenantshift.concurrency.tasks import gather_all, gather_pair
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.postgres.fencing.write_fence import compute_grace_seconds
 from tenantshift.postgres.lifecycle.usage import MIN_TENANT_RATE
+from tenantshift.postgres.restricted.blockers import refuse_restricted_copy
+from tenantshift.postgres.restricted.owners import provide_owner_rights
 from tenantshift.postgres.schema.analysis import SchemaCache
 from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.settings import read_owner_settings
@@ -226,6 +228,7 @@ class Export:
             self._start_task(self._occupy_gate())
             await self._is_admitted.wait()
             self._is_waiting = False
+        await provide_owner_rights(server, database)
         self._properties = properties = await read_properties(server, database)
         is_scanned = self._move.is_stage_only or (
             status.state is not ImportState.NEW and footprint.size_bytes <= MAX_SCANNED_BYTES
@@ -247,7 +250,9 @@ class Export:
             self._schema_session,
             self._sender,
             self._is_dumped,
+            status.is_restricted,
         )
+        await refuse_restricted_copy(self._session, is_target_restricted=False)
         settings = await read_owner_settings(server, database, self._session)
         reader = SourceReader(
             self._session, settings.statement_values["search_path"], schema.find_change

@@ -143,6 +143,11 @@ class ImportDatabase:
         """Whether a patch has altered the schema since the last complete round."""
         return bool(self._checkpoint and self._checkpoint.is_unverified)
 
+    @property
+    def has_new_type_oids(self) -> bool:
+        """Whether the OIDs that a client has cached for the source's types can mislead it."""
+        return False
+
     def close_sessions(self, kept_count: int = 0) -> None:
         self._context.loading_copies.discard(self._copy)
         while len(self.sessions) > kept_count:
@@ -153,14 +158,17 @@ class ImportDatabase:
         data = await self._checkpoints.claim_import(self._copy, self._transfer_id)
         if data is None:
             raise build_interruption_error(self._copy)
+        version = self._server.major_version
+        is_restricted = not self._server.capabilities.is_superuser
         with contextlib.suppress(msgspec.DecodeError):  # It is empty, or from another release.
             self._checkpoint = checkpoint = msgspec.msgpack.decode(data, type=_ImportCheckpoint)
             is_closed = checkpoint.undo_statements is None
             self.state = ImportState.CLOSED if is_closed else ImportState.INTERRUPTED
             stamp_key = checkpoint.stamp_key if is_closed and not checkpoint.is_unverified else ""
-            version = self._server.major_version
-            return ImportStatus(self.state, checkpoint.statistics_xid, version, stamp_key)
-        return ImportStatus(self.state, "", self._server.major_version)
+            return ImportStatus(
+                self.state, checkpoint.statistics_xid, version, stamp_key, is_restricted
+            )
+        return ImportStatus(self.state, "", version, "", is_restricted)
 
     async def begin_import(self, step: BeginImport) -> None:
         """Open an earlier transfer's database, or else a copy of the predicted template."""
@@ -205,8 +213,7 @@ class ImportDatabase:
             is_kept = bool(predicted and context.templates.check_prediction(predicted, schema))
         if has_failed_load or not is_kept:
             await self._drop_database()
-            await context.templates.create_database(self.name, step, self._roles, schema)
-            await self._open_new_database()
+            await self._create_database()
         self.collations.check_ascii()
         if not self._checkpoint:
             context.checkpointer.add_files(step.footprint.file_count)
@@ -395,7 +402,7 @@ class ImportDatabase:
         if not has_same_roles or checkpoint.identity != await self._compute_identity():
             return False
         try:
-            await reset_properties(self._server, self.name)
+            await self._reset_properties()
             await self._open_sessions()
             if checkpoint.undo_statements:
                 await self.sessions[0].execute(*checkpoint.undo_statements)
@@ -404,6 +411,14 @@ class ImportDatabase:
             return False
         await self._create_writer()
         return checkpoint.changed_characters == self.collations.digest
+
+    async def _reset_properties(self) -> None:
+        await reset_properties(self._server, self.name)
+
+    async def _create_database(self) -> None:
+        step, templates = self._first_step, self._context.templates
+        await templates.create_database(self.name, step, self._roles, self._schema)
+        await self._open_new_database()
 
     async def _open_new_database(self) -> None:
         await self._renumber_types()
@@ -431,17 +446,21 @@ class ImportDatabase:
         useful_count = 1 + self._first_step.footprint.size_bytes // BYTES_PER_SESSION
         return min(fair_count, useful_count, MAX_SESSION_COUNT)
 
-    async def _open_sessions(self) -> None:
-        """Open the sessions, then set the database's properties, which blocks other sessions."""
-        server, step = self._server, self._first_step
-        properties = step.properties
+    async def _connect_sessions(self) -> None:
+        encoding = self._first_step.properties.client_encoding
 
         async def open_session() -> None:
-            session = await server.open_session(self.name, properties.client_encoding)
+            session = await self._server.open_session(self.name, encoding)
             self.sessions.append(session)
             await session.execute(*_SESSION_SETUP)
 
         await gather_all(open_session() for _ in range(self._choose_loading_session_count() + 1))
+
+    async def _open_sessions(self) -> None:
+        """Open the sessions, then set the database's properties, which blocks other sessions."""
+        server, step = self._server, self._first_step
+        properties = step.properties
+        await self._connect_sessions()
         await apply_properties(server, self.name, properties, self._defaults)
         self.collations = await CollationCheck.create(
             server, self.sessions[0], step.environment, properties.client_encoding

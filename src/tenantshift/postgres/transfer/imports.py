@@ -19,6 +19,8 @@ from tenantshift.postgres.transfer.import_database import (
     build_interruption_error,
 )
 from tenantshift.postgres.transfer.parallel_steps import ParallelSteps
+from tenantshift.postgres.transfer.restricted.import_database import RestrictedImportDatabase
+from tenantshift.postgres.transfer.restricted.writer import RestrictedWriter
 from tenantshift.postgres.transfer.row_comparison import RowComparer
 from tenantshift.postgres.transfer.sender import check_result
 from tenantshift.postgres.transfer.step_pipeline import StepPipeline
@@ -78,7 +80,9 @@ class Import:
     ) -> None:
         self._context = context
         self._copy = copy
-        self._database = ImportDatabase(context, copy, transfer_id)
+        is_superuser = context.server.capabilities.is_superuser
+        database_type = ImportDatabase if is_superuser else RestrictedImportDatabase
+        self._database = database_type(context, copy, transfer_id)
         self._transfer_id = transfer_id
         self._sequence = 0
         self._batch: asyncio.Task[list[str] | RefusedError] | None = None
@@ -92,6 +96,10 @@ class Import:
         self._partial_imports = PartialImports(context.server)
         self._may_be_prepared = is_prepared
         self._is_partial = self._has_finished_round = False
+
+    @property
+    def has_new_type_oids(self) -> bool:
+        return self._database.has_new_type_oids
 
     async def apply_batch(self, request: messages.ApplyBatch) -> list[str] | None:
         if request.transfer_id != self._transfer_id:
@@ -250,6 +258,15 @@ class Import:
 
     async def _run_table_step(self, step: messages.TableStep, session: SqlSession) -> str | None:
         writer, table = self._database.writer, step.table
+        if isinstance(step, messages.LoadRows):
+            data, self._partial_data = self._partial_data + step.data, b""
+            if step.is_partial:
+                self._partial_data = data
+                return None
+            self._database.collations.check_rows(table, data)
+            step = msgspec.structs.replace(step, data=data)
+        if isinstance(writer, RestrictedWriter):
+            return await writer.run_step(step, session, self._comparer)
         await writer.prepare_tables([table])
         match step:
             case messages.ClearTable():
@@ -268,14 +285,10 @@ class Import:
                 return await self._comparer.compare_rows(session, step)
             case messages.FinishTable(expected_digest=str(expected_digest)):
                 check_result(step.subject, await writer.hash_table(session, table), expected_digest)
-            case messages.LoadRows(is_partial=True):
-                self._partial_data += step.data
+            case messages.LoadRows(is_hashed=True):
+                return await writer.load_and_hash_rows(table, step.data)
             case messages.LoadRows():
-                data, self._partial_data = self._partial_data + step.data, b""
-                self._database.collations.check_rows(table, data)
-                if step.is_hashed:
-                    return await writer.load_and_hash_rows(table, data)
-                await writer.load_rows(session, table, data)
+                await writer.load_rows(session, table, step.data)
         return None
 
     async def _finish_round(self) -> None:

@@ -210,7 +210,8 @@ class IndexCheck:
                 self.table_names.add(index.table)
         await self._read_file_nodes()
         configuration = self._owner_settings.statement_values.get("default_text_search_config")
-        self._stop_words = await session.fetch_value(_STOP_WORDS_QUERY, configuration)
+        if session.is_superuser:
+            self._stop_words = await session.fetch_value(_STOP_WORDS_QUERY, configuration)
 
     async def check_rows(self, name: str, condition: str) -> None:
         source = self._reader.get_source(name)

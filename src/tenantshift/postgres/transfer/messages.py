@@ -34,6 +34,7 @@ class ImportStatus(Struct, frozen=True):
     statistics_xid: str  # from `CloseImport`
     major_version: int  # of the target
     stamp_key: str = ""  # from `CloseImport`, unless another transfer has followed it
+    is_restricted: bool = False  # whether the target's agent is no superuser
 
 
 class BaseStep(Struct, frozen=True, tag=True):
@@ -69,6 +70,7 @@ class BeginImport(BaseStep, frozen=True):
     original_name: str | None  # of an adopted database, which `tenant release` restores
     former_oids: list[int] = []  # from `list_former_oids`
     type_oids: str | None = None  # from `read_used_type_oids`
+    acting_role_names: list[str] = []  # from `read_acting_roles`, for a restricted target
 
 
 class CreateDatabase(BaseStep, frozen=True):

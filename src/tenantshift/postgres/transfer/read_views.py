@@ -117,6 +117,8 @@ async def drop_read_views(session: SqlSession) -> None:
 
 async def clean_source_database(server: PostgresServer, database: str) -> None:
     """Call after an export's sessions have ended. After a failure, the next export drops them."""
+    if not server.capabilities.is_superuser:
+        return
     try:
         with contextlib.closing(await server.open_session(database)) as session:
             await drop_read_views(session)

@@ -204,6 +204,9 @@ class SourceReader:
         functions = [
             text for role in roles.items() for text in build_read_function(*role, language)
         ]
+        if not self._session.is_superuser:  # `find_read_blockers` refuses whatever needs a view.
+            await self._session.execute(*functions)
+            return
         await self._session.execute(SUPPRESS_EVENT_TRIGGERS, *functions, _DELETE_ROLE_DEPENDENCIES)
         if inspected_tables is None:
             await drop_read_views(self._session)

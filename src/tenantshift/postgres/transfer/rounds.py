@@ -21,6 +21,7 @@ from tenantshift.postgres.schema.tables import (
     VERSIONS_HASH_QUERY,
     SqlTable,
     find_tables_newer_than_snapshot,
+    omit_view_rows,
     read_table_sizes,
     read_table_versions,
 )
@@ -43,6 +44,7 @@ from tenantshift.postgres.transfer.messages import (
 )
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.reconciliation import TableReconciler
+from tenantshift.postgres.transfer.restricted.large_objects import LargeObjectCopier
 from tenantshift.postgres.transfer.row_checks import SNAPSHOT_XMIN_QUERY, RowChecks
 from tenantshift.postgres.transfer.row_samples import has_equal_sample
 from tenantshift.postgres.transfer.row_versions import MAX_UNTRACKED_BYTES, RowVersionScanner
@@ -135,6 +137,11 @@ class RoundCopier:
     ) -> None:
         """With `is_only_round`, omit what the transfer that cuts over would have to repeat."""
         self._settings, self._target_version, state = settings, status.major_version, status.state
+        self._is_target_restricted = status.is_restricted
+        self._is_restricted = status.is_restricted or not self._session.is_superuser
+        self._large_objects = LargeObjectCopier(
+            self._session, self._sender, state is ImportState.NEW
+        )
         self._schema.start_copy(
             await self._begin_schema_round(), footprint, original_name, status.stamp_key
         )
@@ -322,7 +329,11 @@ class RoundCopier:
         `is_first_copy` says that the round neither follows nor precedes another one.
         """
         session = self._session
-        tables = await self._schema.read_tables(session) | LARGE_OBJECT_TABLES
+        tables = await self._schema.read_tables(session)
+        if self._is_target_restricted:
+            tables = {name: omit_view_rows(table) for name, table in tables.items()}
+        if not self._is_restricted:
+            tables |= LARGE_OBJECT_TABLES
         await self._sequences.read_initial_states()
         index_check = IndexCheck(session, self._reader, self._settings)
         shapes = {}
@@ -330,7 +341,10 @@ class RoundCopier:
             await index_check.read_indexes()
             self._versions = await read_table_versions(session)
             shapes = await read_table_shapes(session)
-        return _Catalogs(tables, shapes, index_check, await build_type_oid_assignment(session))
+        assignment = (
+            None if self._is_target_restricted else await build_type_oid_assignment(session)
+        )
+        return _Catalogs(tables, shapes, index_check, assignment)
 
     def _accept_catalogs(self, catalogs: _Catalogs) -> None:
         self._tables.clear()  # The stream's deferred changes share this dictionary.
@@ -348,7 +362,7 @@ class RoundCopier:
             tables = [t for t in self._tables.values() if names is None or t.name in names]
             names = self._add_routed_siblings([t.name for t in tables if not t.is_binary])
             await self._rows.verify_tables([t for t in tables if t.name in names])
-        await send_statistics(self._session, self._sender, filled)
+        await send_statistics(self._session, self._sender, filled, self._is_restricted)
 
     async def _plan_upgrade(self) -> UpgradePlan | None:
         if self._target_version == self._session.major_version:
@@ -386,6 +400,8 @@ class RoundCopier:
         return versions_hash
 
     async def _finish_round(self) -> None:
+        if self._is_restricted:
+            await self._large_objects.send_changes()
         await reach_task_failpoint("postgres.before_round_end")
         await self._sender.add_step(FinishRound("the indexes and constraints"))
         await gather_pair(self._sender.verify_results(), self._session.execute("COMMIT"))

@@ -1,7 +1,7 @@
 """The target's side of `TableReconciler`."""
 
 import asyncio
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from contextlib import closing
 
 from tenantshift.postgres.schema.tables import SqlTable, read_table_sizes
@@ -21,6 +21,9 @@ from tenantshift.postgres.transfer.server_hashes import build_hash_scan
 from tenantshift.postgres.transfer.writer import build_deletion
 
 MAX_RESULT_BYTES = 32 << 20
+
+RowDeleter = Callable[[SqlTable, str], Awaitable[object]]
+"""Replaces the DELETE of the rows `t` that satisfy a condition."""
 
 
 async def _fetch_bytes(session: SqlSession, query: str) -> bytes:
@@ -53,7 +56,9 @@ class RowComparer:
         hashes = self._own_hashes[step.table.name] = RowHashes()
         await hashes.scan_table(await _count_pages(session, step.table), read_hashes)
 
-    async def compare_rows(self, session: SqlSession, step: messages.CompareRows) -> str | None:
+    async def compare_rows(
+        self, session: SqlSession, step: messages.CompareRows, delete_rows: RowDeleter | None = None
+    ) -> str | None:
         own = self._own_hashes[step.table.name]
         source = self._source_hashes = self._source_hashes or RowHashes()
         source.add_bytes(step.hashes)
@@ -67,16 +72,21 @@ class RowComparer:
         # Deleting most of the rows takes longer than loading the others again.
         if 2 * count_rows(surplus) > own.digest.row_count or len(result) > MAX_RESULT_BYTES:
             return messages.UNUSABLE_ROWS
-        await self._delete_rows(session, step.table, surplus)
+        await self._delete_rows(session, step.table, surplus, delete_rows)
         return result
 
-    async def _delete_rows(self, session: SqlSession, table: SqlTable, mask: RowMask) -> None:
+    async def _delete_rows(
+        self, session: SqlSession, table: SqlTable, mask: RowMask, delete_rows: RowDeleter | None
+    ) -> None:
         def read_positions(pages: range) -> Awaitable[bytes]:
             query = row_queries.build_position_scan(f"ONLY {table.name}", pages)
             return _fetch_bytes(session, query)
 
         page_count = await _count_pages(session, table) if mask.any() else 0
         async for positions in locate_rows(mask, page_count, read_positions):
-            deletion = build_deletion(table, row_queries.build_position_condition(positions))
+            condition = row_queries.build_position_condition(positions)
             async with self._pacer.admit_statement():
-                await fetch_fields(session, deletion)
+                if delete_rows:
+                    await delete_rows(table, condition)
+                else:
+                    await fetch_fields(session, build_deletion(table, condition))

@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import AsyncIterator, Awaitable
 from typing import NamedTuple
 
+from tenantshift.postgres.restricted.blockers import refuse_restricted_copy
+from tenantshift.postgres.restricted.owners import read_acting_roles
 from tenantshift.postgres.schema.analysis import SchemaAnalysis, SchemaCache
 from tenantshift.postgres.schema.concurrent_ddl import check_no_concurrent_ddl
 from tenantshift.postgres.schema.definition import hash_inventory
@@ -58,7 +60,9 @@ class SchemaExport:
         session: SqlSession,
         sender: StepSender,
         is_dumped: asyncio.Event,
+        is_target_restricted: bool = False,
     ) -> None:
+        self._is_target_restricted = is_target_restricted
         self._server = server
         self._cache = cache
         self._database = database
@@ -111,6 +115,7 @@ class SchemaExport:
         server, session = self._server, self._session
         self._analysis = analysis = await self._analyzing
         await refuse_unsupported_objects(server, session)
+        await refuse_restricted_copy(session, self._is_target_restricted)
         self._roles = await read_database_roles(server, self._database)
         self._role_names = {role.name for role in self._roles.roles}
         self._requirements = await self._read_requirements()
@@ -129,6 +134,7 @@ class SchemaExport:
             original_name,
             await list_former_oids(server, session, self._database),
             await read_used_type_oids(session),
+            await read_acting_roles(session) if self._is_target_restricted else [],
         )
 
     async def _read_requirements(self) -> _TargetRequirements:
@@ -158,6 +164,8 @@ class SchemaExport:
         """
         server, session, earlier = self._server, self._session, self._analysis
         assert earlier is not None
+        if self._is_target_restricted or not session.is_superuser:  # New owners need new rights.
+            raise TransferInterruptedError(f"{self.known_change}, which needs a new transfer")
         await self._end_transaction()
         self._analyzing = asyncio.create_task(self._begin_analysis(snapshot))
         analysis = await self._analyzing

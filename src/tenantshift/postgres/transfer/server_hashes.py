@@ -39,7 +39,7 @@ RANGES_PER_QUERY = 4 * (WORKER_COUNT + 1)
 _MODULUS = f"{2**64}::numeric"
 
 
-def _build_hashed_value(column: Column) -> str:
+def build_hashed_value(column: Column) -> str:
     """Omit what can differ between equal values: a type's OID, and an array's NULL flag."""
     value = build_output_expression(column)
     if column.transfer_type.endswith("[]"):
@@ -50,7 +50,7 @@ def _build_hashed_value(column: Column) -> str:
 
 
 def _build_hashed_row(table: SqlTable) -> str:
-    values = ", ".join(map(_build_hashed_value, table.columns))
+    values = ", ".join(map(build_hashed_value, table.columns))
     return f"ROW(pg_catalog.record_send(ROW({values})))"
 
 

@@ -123,13 +123,38 @@ SELECT DISTINCT name FROM relations c JOIN (
 """
 
 
+_RESTRICTED_TABLES_QUERY = """
+SELECT name FROM relations WHERE relkind IN ('r', 'm', 'p') AND relispopulated
+    AND (reltuples > 0 OR oid = ANY('$large'::oid[]))
+"""
+
+
 async def send_statistics(
-    session: SqlSession, sender: StepSender, tables: Sequence[SqlTable]
+    session: SqlSession, sender: StepSender, tables: Sequence[SqlTable], is_restricted: bool
 ) -> None:
-    """Run on the source, after the rows of `tables` were sent. This covers their parents too."""
+    """Run on the source, after the rows of `tables` were sent. This covers their parents too.
+
+    With `is_restricted`, an agent cannot use `pg_statistic`, so the target analyzes the tables.
+    """
     if not tables:
         return
     subject, relations = "the statistics", _RELATIONS.format(_join_oids(tables))
+    if not is_restricted:
+        await _send_values(session, sender, relations)
+    large_oids = _join_oids(t for t in tables if t.size.size_bytes >= MIN_ANALYZED_BYTES)
+    query = _RESTRICTED_TABLES_QUERY if is_restricted else _ANALYZED_TABLES_QUERY
+    query = relations + query.replace("$large", f"{{{large_oids}}}")
+    analyzed_names = {name for (name,) in await session.fetch_rows(query)}
+    analyzed_names.update(table.routing_parent for table in tables if table.routing_parent)
+    if analyzed_names:
+        await sender.add_step(AnalyzeTables(subject, sorted(analyzed_names)))
+    if oids := await find_visible_tables(session, [table.oid for table in tables]):
+        visible = sorted((t for t in tables if t.oid in oids), key=lambda t: -t.size.page_count)
+        await sender.add_step(VacuumTables(subject, [table.name for table in visible]))
+
+
+async def _send_values(session: SqlSession, sender: StepSender, relations: str) -> None:
+    subject = "the statistics"
     async for chunk in read_chunks(session, format_copy_out(relations + _COLUMNS_QUERY)):
         names, documents = zip(*chunk.parse_rows(), strict=True)
         table_names = sorted({name.decode(session.info.encoding) for name in names})
@@ -138,15 +163,6 @@ async def send_statistics(
     if estimates := await session.fetch_value(relations + _ROW_ESTIMATES_QUERY):
         statement = _SET_ROW_ESTIMATES.format(document=quote_literal(estimates))
         await sender.add_step(Execute(subject, statement))
-    large_oids = _join_oids(t for t in tables if t.size.size_bytes >= MIN_ANALYZED_BYTES)
-    query = relations + _ANALYZED_TABLES_QUERY.replace("$large", f"{{{large_oids}}}")
-    analyzed_names = {name for (name,) in await session.fetch_rows(query)}
-    analyzed_names.update(table.routing_parent for table in tables if table.routing_parent)
-    if analyzed_names:
-        await sender.add_step(AnalyzeTables(subject, sorted(analyzed_names)))
-    if oids := await find_visible_tables(session, [table.oid for table in tables]):
-        visible = sorted((t for t in tables if t.oid in oids), key=lambda t: -t.size.page_count)
-        await sender.add_step(VacuumTables(subject, [table.name for table in visible]))
 
 
 def _join_oids(tables: Iterable[SqlTable]) -> str:

@@ -50,6 +50,8 @@ class StepPipeline:
     def add_step(self, step: messages.Step) -> bool:
         """Return False if `step` is not a single statement. The caller then runs it."""
         match step:
+            case messages.TableStep() if not self._writer.writes_directly:
+                return False
             case messages.Evaluate():
                 entry = _Entry(step, format_copy_out(step.query))
             case messages.DeleteRows(table=table, keys=keys):

@@ -15,6 +15,9 @@ from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.lifecycle.copies import build_rename_statements
 from tenantshift.postgres.lifecycle.usage import UsageTracker
+from tenantshift.postgres.restricted.database import grant_creation, prepare_creation
+from tenantshift.postgres.restricted.login import drop_unused_logins, open_login_sessions
+from tenantshift.postgres.restricted.restore import LoginRestore
 from tenantshift.postgres.schema.catalog_statistics import (
     analyze_grown_catalogs,
     prepare_template_statistics,
@@ -238,13 +241,13 @@ class TemplateCache:
     ) -> None:
         statement = f"{step.properties.build_create_statement(database, name)} {options}"
         if await may_copy_files(self._server, self._ledger):
-            await self._run_creation(f"{statement} STRATEGY FILE_COPY")
+            await self.run_creation(f"{statement} STRATEGY FILE_COPY")
             if await may_copy_files(self._server, self._ledger):
                 return
             await self._usage.drop_database(database)
-        await self._run_creation(statement)
+        await self.run_creation(statement)
 
-    async def _run_creation(self, statement: str) -> None:
+    async def run_creation(self, statement: str) -> None:
         """CREATE DATABASE cannot be slowed down, so a server with traffic runs one at a time."""
         async with (
             self._creation_lock if self._usage.has_traffic() else contextlib.nullcontext(),
@@ -321,6 +324,7 @@ class TemplateCache:
                 if spare := await template.remove_spare():
                     self._discarded_names.add(spare)
         await self._drop_discarded_databases()
+        await drop_unused_logins(self._server)
 
     async def _drop_discarded_databases(self) -> None:
         """One that cannot be dropped now does not hold back the others, and is tried again."""
@@ -335,29 +339,37 @@ class TemplateCache:
         if errors:
             raise errors[0]
 
-    async def try_restore(
+    @contextlib.asynccontextmanager
+    async def restore_temporarily(
         self,
         properties: DatabaseProperties,
         schema: SchemaDefinition,
-        roles: list[SchemaRole],
         footprint: Footprint,
-    ) -> None:
-        """Restore and verify `schema` in a temporary database."""
-        async with self.restore_temporarily(properties, schema, footprint) as database:
-            await self._verify_database(database, properties, schema, roles)
+        acting_role_names: list[str],
+    ) -> AsyncIterator[SqlSession]:
+        """Yield a session on a database with `schema`, if `footprint` fits the budget.
 
-    @contextlib.asynccontextmanager
-    async def restore_temporarily(
-        self, properties: DatabaseProperties, schema: SchemaDefinition, footprint: Footprint
-    ) -> AsyncIterator[str]:
-        """Yield the name of a database with `schema`, if `footprint` fits the budget."""
+        Without a superuser, the session has the rights of `acting_role_names`.
+        """
         self._ledger.check_capacity(self._usage.get_usage() + footprint + footprint)
-        name = f"{TEMPLATE_PREFIX}trial_{secrets.token_hex(8)}"
+        server, name = self._server, f"{TEMPLATE_PREFIX}trial_{secrets.token_hex(8)}"
+        encoding, sessions = properties.client_encoding, list[SqlSession]()
         with self._usage.count_pending_files(footprint):
             try:
-                await self._create_schema(name, properties, schema)
-                yield name
+                if server.capabilities.is_superuser:
+                    await self._create_schema(name, properties, schema)
+                    sessions.append(await server.open_session(name, encoding))
+                else:
+                    roles = acting_role_names
+                    await self.run_creation(await prepare_creation(server, name, properties, roles))
+                    await open_login_sessions(server, name, encoding, roles, 2, sessions.append)
+                    await grant_creation(server, name)
+                    restore = LoginRestore(sessions, self._pacer.admit_statement)
+                    await restore.restore_without_rows(schema)
+                yield sessions[0]
             finally:
+                for session in sessions:
+                    session.close()
                 self._discarded_names.add(name)
                 await self._usage.drop_database(name)
 
@@ -383,7 +395,7 @@ class TemplateCache:
     ) -> None:
         encoding = properties.client_encoding
         try:
-            await self._run_creation(properties.build_create_statement(database, "template0"))
+            await self.run_creation(properties.build_create_statement(database, "template0"))
             if reserved_oids:
                 async with self._open_paced_session(database, encoding) as session:
                     await reserve_oids(session, reserved_oids)

@@ -10,6 +10,7 @@ import re
 from collections import defaultdict
 
 from tenantshift.postgres.lifecycle.usage import UsageTracker
+from tenantshift.postgres.restricted.owners import read_acting_roles
 from tenantshift.postgres.schema.analysis import SchemaAnalysis, SchemaCache
 from tenantshift.postgres.schema.definition import (
     SchemaDefinition,
@@ -91,7 +92,8 @@ class TrialRestorer:
     async def find_restore_problems(self, session: SqlSession, database: str) -> list[Finding]:
         roles = await read_schema_roles(self._server, database)
         has_cast = await session.fetch_value(_OWN_CAST_QUERY)
-        scope = InventoryScope.CHANGED if has_cast else InventoryScope.UNDUMPED
+        is_whole = has_cast or not session.is_superuser  # Commands alone reproduce less.
+        scope = InventoryScope.CHANGED if is_whole else InventoryScope.UNDUMPED
         await session.execute("BEGIN", INVENTORY_LOCK_TIMEOUT)
         lines = (await read_inventory(session, roles, scope)).get_lines()
         await session.execute("COMMIT")
@@ -114,6 +116,7 @@ class TrialRestorer:
                 analysis = await begin_trial_analysis(self._schemas, session, roles)
                 await refuse_unsupported_objects(server, session)
                 schema = await dump_trial_schema(session, analysis, properties)
+                names = [] if session.is_superuser else await read_acting_roles(session)
         except UnavailableError as error:
             problem = f"its schema cannot be dumped now: {error}"
             return Finding("warning", problem, "check again when no migration is running")
@@ -121,7 +124,7 @@ class TrialRestorer:
             return Finding("error", f"a dump of its schema fails: {error}", "alter that object")
         try:
             if schema.fingerprint not in mismatches:
-                await self._restore_schema(database, properties, schema, roles)
+                await self._restore_schema(database, properties, schema, roles, names)
         except BudgetExceededError as error:
             problem = f"there is no capacity for a trial restore: {error}"
             return Finding("warning", problem, "check again when the server has fewer tenants")
@@ -136,10 +139,13 @@ class TrialRestorer:
         properties: DatabaseProperties,
         schema: SchemaDefinition,
         roles: list[SchemaRole],
+        acting_role_names: list[str],
     ) -> None:
         footprint = await estimate_trial_footprint(self._usage, database)
+        restore = self._templates.restore_temporarily
         try:
-            await self._templates.try_restore(properties, schema, roles, footprint)
+            async with restore(properties, schema, footprint, acting_role_names) as session:
+                await self._templates.verifier.verify_schema(session, schema, roles)
         except SchemaMismatchError as error:
             self._mismatches[tuple(roles)][schema.fingerprint] = Finding(
                 "error", error.problem, UNDUMPED_CHANGE_FIX

@@ -22,5 +22,7 @@ WHERE relkind IN ('r', 'm', 't') AND NOT relisshared AND relpersistence <> 't'
 
 async def reset_vacuum_counters(sessions: Sequence[SqlSession]) -> None:
     """`sessions` are idle, and have written the rows. The first has run no tenant code."""
+    if not sessions[0].is_superuser:
+        return
     await gather_all(s.execute("SELECT pg_catalog.pg_stat_force_next_flush()") for s in sessions)
     await sessions[0].execute(_RESET_STATEMENT)

@@ -60,9 +60,16 @@ def format_source(table: SqlTable) -> str:
     return table.routing_parent or f"ONLY {table.name}"
 
 
-def _add_quotes(name: str) -> str:
+def add_quotes(name: str) -> str:
     """The versions of the source and the target can disagree on which names need quotes."""
     return _IDENTIFIER.sub(lambda match: match[1] or f'"{match[0]}"', name)
+
+
+def can_use_workers(session: SqlSession, pacer: ImportPacer) -> bool:
+    """Parallel workers cannot be paced."""
+    major_version, minor_version = divmod(session.info.server_version, 10_000)
+    can_join = minor_version >= _FIRST_MINOR_VERSIONS_WITH_WORKERS.get(major_version, 0)
+    return can_join and not pacer.has_traffic()
 
 
 def _build_modification(statement: str, follow_up: str, query: str) -> str:
@@ -100,6 +107,9 @@ class TargetWriter:
 
     A method that takes a session can run in several at once, after `prepare_tables`.
     """
+
+    writes_directly = True
+    """Whether the statements of this module may read and write the tables."""
 
     def __init__(
         self,
@@ -139,7 +149,7 @@ class TargetWriter:
         self._shared_adjustments, relations = await read_adjustments(self._admin)
         for relation in relations:
             for name in (relation.name, *relation.ancestors):
-                self._relations[_add_quotes(name)].append(relation)
+                self._relations[add_quotes(name)].append(relation)
         await self.read_undo_statements()
 
     def expect_suspended_indexes(self, table_names: Iterable[str]) -> None:
@@ -155,7 +165,7 @@ class TargetWriter:
         )
 
     def _get_relations(self, name: str) -> list[AdjustedRelation]:
-        return self._relations.get(_add_quotes(name), [])
+        return self._relations.get(add_quotes(name), [])
 
     async def prepare_tables(self, tables: Iterable[SqlTable]) -> None:
         """Adjust the database and `tables`, until the end of the round."""
@@ -280,13 +290,9 @@ class TargetWriter:
         return str(await binary_copy.hash_copy(session, statement))
 
     async def hash_table_on_server(self, session: SqlSession, table: SqlTable) -> str:
-        return await hash_target_table(session, table, format_source(table), self._has_workers())
-
-    def _has_workers(self) -> bool:
-        """Parallel workers cannot be paced."""
-        major_version, minor_version = divmod(self._admin.info.server_version, 10_000)
-        can_join = minor_version >= _FIRST_MINOR_VERSIONS_WITH_WORKERS.get(major_version, 0)
-        return can_join and not self._pacer.has_traffic()
+        return await hash_target_table(
+            session, table, format_source(table), can_use_workers(self._admin, self._pacer)
+        )
 
     async def list_index_builds(self, table: SqlTable) -> list[str]:
         """Return the statements that can run as soon as all of `table` is loaded."""
@@ -295,7 +301,7 @@ class TargetWriter:
         builds = await self._builder.list_independent_builds(self._admin, table.name)
         if builds and table.size.size_bytes < MIN_REINDEXED_BYTES:
             return [";".join(builds)]  # Each transaction that replaces files scans all buffers.
-        if is_large_table(table) and self._has_workers():
+        if is_large_table(table) and can_use_workers(self._admin, self._pacer):
             settings = _PARALLEL_BUILD_SETTINGS.replace("$build_count", str(len(builds)))
             return [f"{settings}; {build}" for build in builds]
         return builds

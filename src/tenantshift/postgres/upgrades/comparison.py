@@ -4,7 +4,7 @@ from collections.abc import Collection, Container, Iterable
 
 from msgspec import Struct
 
-from tenantshift.postgres.schema.confinement import SUPPRESS_EVENT_TRIGGERS
+from tenantshift.postgres.schema.confinement import build_trigger_suppression
 from tenantshift.postgres.schema.differences import Difference, is_accepted
 from tenantshift.postgres.schema.environment import list_time_zones
 from tenantshift.postgres.schema.settings import read_owner_settings
@@ -119,4 +119,4 @@ async def apply_upgrade(
     differences = await find_schema_differences(target, plan, body_errors)
     refuse_differences(differences, plan.accepted_names)
     if plan.statements:
-        await admin_session.execute(SUPPRESS_EVENT_TRIGGERS, *plan.statements)
+        await admin_session.execute(*build_trigger_suppression(admin_session), *plan.statements)

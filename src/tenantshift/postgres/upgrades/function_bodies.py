@@ -5,7 +5,7 @@ from collections.abc import Collection
 
 from tenantshift.postgres.schema.confinement import (
     SUBSTITUTE_ROLE,
-    SUPPRESS_EVENT_TRIGGERS,
+    build_trigger_suppression,
     create_substitute_role,
 )
 from tenantshift.postgres.schema.differences import Difference
@@ -55,11 +55,12 @@ async def validate_function_bodies(session: SqlSession, search_path: str) -> dic
     errors: dict[str, str | None] = {}
     if not rows_by_role:
         return errors
-    await create_substitute_role(session)
+    if SUBSTITUTE_ROLE in rows_by_role:
+        await create_substitute_role(session)
     function = _VALIDATION_FUNCTION.format(await provide_language(session))
     for role, rows in rows_by_role.items():
         ownership = f"ALTER FUNCTION pg_temp.tenantshift_validate OWNER TO {role}"
-        await session.execute("BEGIN", SUPPRESS_EVENT_TRIGGERS, function, ownership)
+        await session.execute("BEGIN", *build_trigger_suppression(session), function, ownership)
         columns = map(list, zip(*rows, strict=True))
         errors.update(await session.fetch_rows(_VALIDATION_QUERY, *columns))
         await session.execute("ROLLBACK")

@@ -1,0 +1,208 @@
+"""Collects a later round's changes, and applies them in one transaction.
+
+The import therefore always equals one snapshot of the source, and an interruption leaves nothing
+to undo. See journal/design/postgres-restricted-copies.md.
+"""
+
+from collections.abc import Sequence
+
+import structlog
+
+from tenantshift.postgres.schema.settings import OwnerSettings, build_setting_statement
+from tenantshift.postgres.schema.tables import SqlTable, read_tables
+from tenantshift.postgres.sql.binary_copy import fetch_fields, format_copy_out
+from tenantshift.postgres.sql.session import SqlError, SqlSession
+from tenantshift.postgres.transfer import row_queries
+from tenantshift.postgres.transfer.restricted.pending_rows import PendingRows, format_stored_values
+from tenantshift.postgres.transfer.restricted.round_statement import (
+    Method,
+    build_round_query,
+    parse_round_result,
+)
+from tenantshift.postgres.transfer.restricted.table_facts import (
+    Suspension,
+    read_shared_suspensions,
+    read_table_facts,
+)
+from tenantshift.postgres.transfer.writer import add_quotes, format_source
+from tenantshift.protocol.errors import FailureCause, RefusedError
+
+WRITE_COUNT_QUERY = """
+SELECT pg_catalog.sum(pg_catalog.pg_stat_get_xact_tuples_inserted(oid)
+    + pg_catalog.pg_stat_get_xact_tuples_updated(oid)
+    + pg_catalog.pg_stat_get_xact_tuples_deleted(oid))::text
+FROM pg_catalog.pg_class WHERE relkind = 'r' AND relpersistence <> 't'
+"""
+"""Counts the session's writes to tables and system catalogs. Compare it within one transaction."""
+_RESET_PATH = "SELECT pg_catalog.set_config('search_path', 'pg_catalog', true)"
+_INTEGRITY_SQLSTATE_CLASS = "23"
+# Each pair of tables that store rows, and the condition under which a row `t` refers to a row `p`.
+_REFERENCES_QUERY = """
+SELECT parent.oid::regclass::text, child.oid::regclass::text, (
+    SELECT string_agg(format('p.%I OPERATOR(%s.%s) t.%I',
+        referenced.attname, oprnamespace::regnamespace, oprname, own.attname), ' AND ')
+    FROM unnest(confkey, conkey, conpfeqop) parts(parent_number, child_number, operator_id)
+    JOIN pg_attribute referenced
+        ON (referenced.attrelid, referenced.attnum) = (confrelid, parent_number)
+    JOIN pg_attribute own ON (own.attrelid, own.attnum) = (conrelid, child_number)
+    JOIN pg_operator o ON o.oid = operator_id)
+FROM pg_constraint, pg_class parent, pg_class child
+WHERE contype = 'f' AND conparentid = 0 AND (parent.relkind, child.relkind) = ('r', 'r')
+    AND parent.oid = ANY(confrelid || ARRAY(SELECT relid::oid FROM pg_partition_tree(confrelid)))
+    AND child.oid = ANY(conrelid || ARRAY(SELECT relid::oid FROM pg_partition_tree(conrelid)))
+"""
+
+logger = structlog.get_logger()
+
+
+class _StrayWriteError(RefusedError):
+    def __init__(self) -> None:
+        super().__init__(
+            "a function that a check, an index or a generated column calls writes rows or changes "
+            "the schema: remove that statement from it",
+            cause=FailureCause.TENANT,
+        )
+
+
+def check_write_counts(before: bytes, after: bytes, expected_count: int = 0) -> None:
+    """`before` and `after` are results of `WRITE_COUNT_QUERY`."""
+    if int(after) - int(before) != expected_count:
+        raise _StrayWriteError
+
+
+class PendingRound:
+    """`session` has the staging tables, and must be used by one task at a time."""
+
+    def __init__(self, session: SqlSession, settings: OwnerSettings) -> None:
+        self._session = session
+        self._settings = settings.statement_values | settings.function_values
+        self.planning_path = f"pg_catalog, {self._settings['search_path']}"
+        """The planner inlines the functions of a table's indexes, whose bodies can need it."""
+        self._tables: dict[str, PendingRows] = {}
+        self._shared_suspensions: list[Suspension] | None = None
+
+    def get_source(self, table: SqlTable) -> str:
+        """Return a FROM item with the rows that `table` will have."""
+        pending = self._tables.get(add_quotes(table.target_name))
+        return pending.source if pending else format_source(table)
+
+    def build_read(self, query: str) -> tuple[str, str]:
+        """Return statements that plan `query` with the owner's path, and run it without."""
+        return (
+            build_setting_statement({"search_path": self.planning_path}, is_local=True),
+            format_copy_out(f"SELECT * FROM ({query}) q WHERE ({_RESET_PATH}) IS NOT NULL"),
+        )
+
+    async def provide_rows(self, table: SqlTable) -> PendingRows:
+        name = add_quotes(table.target_name)
+        if name not in self._tables:
+            facts = await read_table_facts(self._session, name)
+            pending = PendingRows(self._session, table, facts, len(self._tables))
+            await self._session.execute(pending.build_creation())
+            self._tables[name] = pending
+        return self._tables[name]
+
+    async def delete_rows(self, table: SqlTable, condition: str) -> int:
+        """Return the number of stored rows that satisfy `condition`."""
+        pending = await self.provide_rows(table)
+        statements = self.build_read(pending.build_position_query(condition))
+        return pending.add_deletions(await fetch_fields(self._session, *statements))
+
+    async def discard_changes(self, table: SqlTable) -> None:
+        pending = self._tables.get(add_quotes(table.target_name))
+        if pending and (statements := pending.build_reset()):
+            await self._session.execute(*statements)
+
+    async def apply_changes(self) -> None:
+        if not (changes := self._list_changes()):
+            return
+        if self._shared_suspensions is None:
+            self._shared_suspensions = await read_shared_suspensions(self._session)
+        try:
+            await self._run_methods(changes, [Method.MERGE])
+        except (SqlError, _StrayWriteError) as error:
+            if (
+                isinstance(error, SqlError)
+                and (error.sqlstate or "")[:2] != _INTEGRITY_SQLSTATE_CLASS
+            ):
+                raise
+            logger.info("round_replaces_referencing_rows", error=str(error))
+            await self._session.execute("ROLLBACK")
+            await self._add_referencing_rows()
+            await self._run_methods(self._list_changes(), [Method.DELETE, Method.INSERT])
+
+    def _list_changes(self) -> list[PendingRows]:
+        return [pending for pending in self._tables.values() if pending.has_changes]
+
+    async def _run_methods(self, changes: list[PendingRows], methods: Sequence[Method]) -> None:
+        own_suspensions = (item for pending in changes for item in pending.facts.suspensions)
+        suspensions = dict.fromkeys([*(self._shared_suspensions or ()), *own_suspensions])
+        # The planner cannot estimate the pairs, and a nested loop over them would be quadratic.
+        planning = {"search_path": self.planning_path, "enable_nestloop": "off"}
+        statements = ["BEGIN", *(suspension.statement for suspension in suspensions)]
+        for method in methods:
+            rows = await fetch_fields(
+                self._session,
+                *statements,
+                "SET CONSTRAINTS ALL IMMEDIATE",
+                format_copy_out(WRITE_COUNT_QUERY),
+                build_setting_statement(planning, is_local=True),
+                format_copy_out(build_round_query(changes, method, self._settings)),
+                format_copy_out(WRITE_COUNT_QUERY),
+            )
+            statements, (before, *values, after) = [], (value for (value,) in rows)
+            row_count, different_names = parse_round_result(changes, values)
+            check_write_counts(before, after, row_count)
+            for name in different_names:
+                raise RefusedError(
+                    f"{name} differs on the target, which computes its generated columns again",
+                    cause=FailureCause.TENANT,
+                )
+        await self._session.execute(
+            *(suspension.reverse_statement for suspension in suspensions),
+            *(statement for pending in changes for statement in pending.build_reset()),
+            "COMMIT",
+        )
+
+    async def _add_referencing_rows(self) -> None:
+        """Have each row that refers to a deleted one deleted and inserted too.
+
+        Rows that have exchanged a unique value cannot be updated, in any order.
+        """
+        session = self._session
+        tables = {add_quotes(name): table for name, table in (await read_tables(session)).items()}
+        references = [
+            (tables[add_quotes(parent)], tables[add_quotes(child)], condition)
+            for parent, child, condition in await session.fetch_rows(_REFERENCES_QUERY)
+        ]
+        is_complete = False
+        while not is_complete:
+            is_complete = True
+            for parent, child, condition in references:
+                deleted = self._tables.get(add_quotes(parent.target_name))
+                if deleted and deleted.has_changes:
+                    is_complete &= not await self._replace_referencing_rows(
+                        deleted, child, condition
+                    )
+
+    async def _replace_referencing_rows(
+        self, parent: PendingRows, table: SqlTable, reference: str
+    ) -> bool:
+        """Return whether `table` had any."""
+        pending = await self.provide_rows(table)
+        parents = f"SELECT * FROM {format_source(parent.table)} t WHERE {parent.deletion_condition}"
+        condition = (
+            f"NOT {pending.deletion_condition} "
+            f"AND EXISTS (SELECT FROM ({parents}) p WHERE {reference})"
+        )
+        planning, query = self.build_read(pending.build_position_query(condition))
+        if not (rows := await fetch_fields(self._session, planning, query)):
+            return False
+        await self._session.execute(
+            planning,
+            f"INSERT INTO {pending.staging_name} {row_queries.format_column_list(table)} "
+            f"SELECT {format_stored_values(table.columns)} FROM {format_source(table)} t "
+            f"WHERE {condition}",
+        )
+        pending.has_new_rows = True
+        return bool(pending.add_deletions(rows))
