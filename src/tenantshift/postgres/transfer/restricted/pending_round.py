@@ -15,7 +15,7 @@ from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import row_queries
 from tenantshift.postgres.transfer.restricted.pending_rows import PendingRows, format_stored_values
 from tenantshift.postgres.transfer.restricted.round_statement import (
-    Method,
+    WriteMethod,
     build_round_query,
     parse_round_result,
 )
@@ -119,7 +119,7 @@ class PendingRound:
         if self._shared_suspensions is None:
             self._shared_suspensions = await read_shared_suspensions(self._session)
         try:
-            await self._run_methods(changes, [Method.MERGE])
+            await self._run_methods(changes, [WriteMethod.MERGE])
         except (SqlError, _StrayWriteError) as error:
             if (
                 isinstance(error, SqlError)
@@ -129,12 +129,14 @@ class PendingRound:
             logger.info("round_replaces_referencing_rows", error=str(error))
             await self._session.execute("ROLLBACK")
             await self._add_referencing_rows()
-            await self._run_methods(self._list_changes(), [Method.DELETE, Method.INSERT])
+            await self._run_methods(self._list_changes(), [WriteMethod.DELETE, WriteMethod.INSERT])
 
     def _list_changes(self) -> list[PendingRows]:
         return [pending for pending in self._tables.values() if pending.has_changes]
 
-    async def _run_methods(self, changes: list[PendingRows], methods: Sequence[Method]) -> None:
+    async def _run_methods(
+        self, changes: list[PendingRows], methods: Sequence[WriteMethod]
+    ) -> None:
         own_suspensions = (item for pending in changes for item in pending.facts.suspensions)
         suspensions = dict.fromkeys([*(self._shared_suspensions or ()), *own_suspensions])
         # The planner cannot estimate the pairs, and a nested loop over them would be quadratic.

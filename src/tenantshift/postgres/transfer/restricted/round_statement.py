@@ -14,7 +14,7 @@ from tenantshift.postgres.transfer.server_hashes import build_hashed_value
 from tenantshift.postgres.transfer.writer import format_source
 
 
-class Method(Enum):
+class WriteMethod(Enum):
     MERGE = auto()  # leaves equal rows alone, and updates those that must not be deleted
     DELETE = auto()  # only deletes the old rows
     INSERT = auto()  # only inserts the new rows
@@ -33,7 +33,7 @@ def _build_digest(columns: Sequence[Column], source: str) -> str:
 class _TableChange:
     """`pairs` has an old row, a new row, or both. `new_rows` has the values under their names."""
 
-    def __init__(self, pending: PendingRows, index: int, method: Method) -> None:
+    def __init__(self, pending: PendingRows, index: int, method: WriteMethod) -> None:
         table, facts = pending.table, pending.facts
         self._pending, self._columns, self._method = pending, table.columns, method
         self._pairs, self._suffix = f"pairs_{index}", index
@@ -41,7 +41,7 @@ class _TableChange:
         self._written = [name for name in self._fields if name not in facts.generated_names]
         self._assigned = [name for name in self._written if name not in facts.identity_names]
         self._identity = table.columns
-        if table.key and facts.needs_updates and self._assigned and method is Method.MERGE:
+        if table.key and facts.needs_updates and self._assigned and method is WriteMethod.MERGE:
             names = {*facts.identity_names, *(column.name for column in table.key)}
             self._identity = [column for column in table.columns if column.name in names]
         self._has_updates = len(self._identity) < len(table.columns)
@@ -56,12 +56,14 @@ class _TableChange:
     def build_definitions(self) -> list[str]:
         pending, pairs, suffix = self._pending, self._pairs, self._suffix
         target, fields = format_source(pending.table), self._fields
-        is_old = "false" if self._method is Method.INSERT else pending.deletion_condition
+        is_old = "false" if self._method is WriteMethod.INSERT else pending.deletion_condition
         old = self._build_side("t.tableoid AS relation, t.ctid AS position", target, is_old)
         values = ", ".join(
             ["true AS is_new", *(f"t.{n} AS {field}" for n, field in fields.items())]
         )
-        new = self._build_side(values, pending.staging_name, str(self._method is not Method.DELETE))
+        new = self._build_side(
+            values, pending.staging_name, str(self._method is not WriteMethod.DELETE)
+        )
         is_paired = f"{is_old} AND t.tableoid = p.relation AND t.ctid = p.position"
         stored = ", ".join(f"t.{c.name}::{c.type_name} AS {c.name}" for c in self._columns) or "1"
         names = f"({', '.join(self._written)})" if self._written else ""
@@ -114,7 +116,7 @@ def _build_settings(values: Mapping[str, str | None]) -> str:
 
 
 def build_round_query(
-    changes: Sequence[PendingRows], method: Method, settings: Mapping[str, str]
+    changes: Sequence[PendingRows], method: WriteMethod, settings: Mapping[str, str]
 ) -> str:
     """Return a query for `parse_round_result`. Only its writes run under `settings`.
 
