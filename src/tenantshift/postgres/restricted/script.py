@@ -7,7 +7,8 @@ trigger, rule or foreign key has to be suppressed. The inventory verifies the re
 import re
 from typing import NamedTuple
 
-from tenantshift.postgres.schema.corrections import MULTIRANGE_OWNER_SCRIPT
+from tenantshift.postgres.schema import amendments, corrections
+from tenantshift.postgres.schema.foreign_keys import TRIGGER_ORDER_PATTERN
 from tenantshift.postgres.schema.script import (
     IDENTIFIER,
     QUALIFIED_NAME,
@@ -30,14 +31,10 @@ def _compile(pattern: bytes) -> re.Pattern[bytes]:
     return re.compile(STATEMENT_PREFIX + pattern, re.DOTALL)
 
 
-_STUB = _compile(rb"UPDATE pg_proc SET probin = json_build_array.* WHERE oid = +(%s)" % _LITERAL)
-_SETTINGS = _compile(rb"UPDATE pg_proc SET proconfig = +(%s) WHERE oid = +(%s)" % ((_LITERAL,) * 2))
-_LOST_IDENTITY = _compile(rb"UPDATE pg_class SET relreplident = 'i' WHERE oid = +(%s)" % _LITERAL)
-# These reverse a stub, deactivate a domain's constraint, or order the triggers of constraints.
-_OMITTED = _compile(
-    rb"(?:UPDATE pg_proc SET prolang|UPDATE pg_constraint SET contype|UPDATE pg_trigger SET tgname"
-    rb"|WITH triggers AS)"
-)
+_STUB = _compile(amendments.STUB_PATTERN % _LITERAL)
+_SETTINGS = _compile(corrections.SETTINGS_PATTERN % (_LITERAL, _LITERAL))
+_LOST_IDENTITY = _compile(corrections.LOST_IDENTITY_PATTERN % _LITERAL)
+_OMITTED = _compile(b"(?:%s|%s)" % (amendments.ACTIVATION_PATTERN, TRIGGER_ORDER_PATTERN))
 _AUTHORIZATION = _compile(rb"(?:RE)?SET (SESSION AUTHORIZATION)")
 _SCHEMA_CREATION = _compile(rb"CREATE SCHEMA (%s);" % IDENTIFIER)
 _PRIVILEGE = _compile(rb"(?:GRANT|REVOKE|ALTER DEFAULT|SET SESSION|SET ROLE) ")
@@ -122,8 +119,8 @@ def _order_foreign_keys(statements: list[bytes]) -> list[bytes]:
     return [*others[:end_index], *ordered, *others[end_index:]]
 
 
-def build_restore_scripts(dump: bytes, corrections: bytes) -> RestoreScripts:
-    """`corrections` is the last entry of a `SchemaDefinition`, and `dump` has the others."""
+def build_restore_scripts(dump: bytes, ending: bytes) -> RestoreScripts:
+    """`ending` is the last entry of a `SchemaDefinition`, and `dump` has the others."""
     statements = list(split_statements(dump))
     first_index = next((i for i, s in enumerate(statements) if _follows_rows(s)), len(statements))
     before, after = statements[:first_index], _order_foreign_keys(statements[first_index:])
@@ -133,11 +130,11 @@ def build_restore_scripts(dump: bytes, corrections: bytes) -> RestoreScripts:
         len(after),
     )
     after[privilege_index:privilege_index] = [
-        MULTIRANGE_OWNER_SCRIPT.encode(),
+        corrections.MULTIRANGE_OWNER_SCRIPT.encode(),
         b"\nREVOKE CREATE ON SCHEMA public FROM PUBLIC;",
         *(b"\nREVOKE ALL ON SCHEMA %s FROM PUBLIC;" % name for name in schemas),
     ]
-    for statement in split_statements(corrections):
+    for statement in split_statements(ending):
         if match := _LOST_IDENTITY.match(statement):
             before.append(b"\nCALL pg_temp.tenantshift_lose_identity(%s);" % match[1])
         else:

@@ -34,6 +34,10 @@ UPDATE pg_proc SET prolang = (probin::json ->> 0)::oid, provolatile = probin::js
 UPDATE pg_constraint SET contype = 'c' WHERE contype = 't' AND contypid <> 0;
 """
 
+# A restore without a superuser recognizes these statements. `%s` matches a literal.
+STUB_PATTERN = rb"UPDATE pg_proc SET probin = json_build_array.* WHERE oid = +(%s)"
+ACTIVATION_PATTERN = rb"UPDATE pg_proc SET prolang|UPDATE pg_constraint SET contype"
+
 _AMENDMENTS_QUERY = f"""
 WITH extension_functions AS (
     -- The planner inlines such a function into an expression, under the script's empty path.

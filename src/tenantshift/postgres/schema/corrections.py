@@ -103,6 +103,9 @@ UNION ALL SELECT format('UPDATE pg_proc SET proconfig = %L WHERE oid = %L::regpr
         AND (proconfig::text ~ ', {PINNED_PATH_MARKER}"' OR NOT EXISTS (
             SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e')))
 """
+# A restore without a superuser recognizes these statements. `%s` matches a literal.
+LOST_IDENTITY_PATTERN = rb"UPDATE pg_class SET relreplident = 'i' WHERE oid = +(%s)"
+SETTINGS_PATTERN = rb"UPDATE pg_proc SET proconfig = +(%s) WHERE oid = +(%s)"
 # Before version 17, a multirange type keeps its creator as owner when its range type gets another.
 MULTIRANGE_OWNER_SCRIPT = """
 DO $$ DECLARE statement text; BEGIN

@@ -50,6 +50,8 @@ SELECT string_agg(format('(%L::regclass, %s, %L, %L::regclass, %L, %s)',
     tgrelid::regclass, tgtype, prefix, conrelid::regclass, conname, position), ', ')
 FROM ({CONSTRAINT_TRIGGERS}) triggers WHERE trigger_count > 1
 """
+TRIGGER_ORDER_PATTERN = rb"WITH triggers AS|UPDATE pg_trigger SET tgname"
+"""Matches the statements of `build_trigger_order_script`."""
 
 
 async def build_trigger_order_script(session: SqlSession) -> str:
