@@ -66,3 +66,15 @@ original run had about half that overload, and this does not prove that it had n
 - One tenant is too hot to balance: it has 213 requests/s, and the mean server has 250.
 - Reads and writes count differently: a busy tenant's rate settled within about 5% of the offered one.
 - Frequent samples compound the error of the median: the whole rebuild took only seven.
+
+## The gateway's resets counted as load
+
+Four campaigns took a balanced fleet and left it 16% to 31% from the mean load, after a final refill that it did not need. The suspects
+were the pause probe's bursts and the seeding. Both were wrong. A trace of the planner's samples, with 3 servers of 24 tenants and 67 offered
+requests/s on each, showed 109 to 117 requests/s before any move, and 157 to 174 on a server that had just been filled.
+
+The statement log showed why. With transaction pooling, 58% of the requests followed a reset of their backend, which is two transactions. That share depends on how many
+backends the tenant has, and a tenant that has just moved has the fewest. So the error followed the order of the moves, and the refill corrected a load that did not exist.
+
+Each gateway now reports its resets by database with its quota renewal, and the agent subtracts them like catch-up transactions. In the same run, the estimates were
+61 to 75 requests/s, and 70 or 71 on every server at the end. Counting requests in the gateway instead would miss the clients that connect directly.

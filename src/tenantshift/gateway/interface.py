@@ -3,6 +3,7 @@
 import asyncio
 import ssl
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
@@ -86,6 +87,8 @@ class ConnectionQuota:
     """After this time of `get_boot_time`, backends may stay, but open only within the reserve."""
     request_renewal: Callable[[], None] = lambda: None
     user: QuotaUser | None = None
+    own_transaction_counts: Counter[str] = field(default_factory=Counter)
+    """As in `RenewQuota`; the next renewal reports and clears them."""
     is_closed: bool = False
 
     def get_limit(self) -> int:

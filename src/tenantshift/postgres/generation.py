@@ -166,6 +166,10 @@ class AgentPrimary:
         await primary.promotion_delay.start()
         return primary
 
+    async def renew_quota(self, request: gateways.RenewQuota) -> gateways.QuotaGrant:
+        self.driver.usage.ignore_transactions(request.own_transaction_counts)
+        return await self.connections.renew_quota(request)
+
     async def run_tasks(self, agent_tasks: Iterable[PeriodicTask]) -> None:
         """Run this generation's periodic tasks and `agent_tasks` until the generation ends."""
         tasks = [
@@ -297,7 +301,7 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     gateways.ExpectListeners: lambda primary: primary.directory.listeners.expect_listeners,
     gateways.ConfirmListeners: lambda primary: primary.directory.listeners.confirm_listeners,
     gateways.WatchCopies: lambda primary: primary.gateway_requests.watch_copies,
-    gateways.RenewQuota: lambda primary: primary.connections.renew_quota,
+    gateways.RenewQuota: lambda primary: primary.renew_quota,
     gateways.RenewStandbyReads: lambda primary: primary.standby_reads.renew_reads,
     gateways.FindActiveEpoch: lambda primary: primary.gateway_requests.find_active_epoch,
     gateways.GetLoginFacts: lambda primary: primary.gateway_requests.get_login_facts,

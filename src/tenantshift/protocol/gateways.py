@@ -4,7 +4,7 @@ import hashlib
 from enum import StrEnum
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.network import Request
@@ -143,6 +143,8 @@ class RenewQuota(ServerRequest[QuotaGrant], frozen=True):
     reserved_count: int  # of its current grant
     usage: BackendUsage
     pids: list[int]  # of its backends
+    own_transaction_counts: dict[str, int] = field(default_factory=dict)
+    """By database, the transactions that have reset backends since the previous request."""
 
 
 class StandbyLag(Struct, frozen=True):

@@ -7,9 +7,11 @@ from tenantshift.handoff.load import MAX_BURST_SECONDS
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import (
     connect_to_server,
+    connect_to_tenant,
     create_postgres_cluster,
     fetch_value,
 )
+from tests.postgres.support.gateways import read_gateway_metric
 
 MEASUREMENT_INTERVAL_SECONDS = 1  # of the agent's task "measuring databases"
 IDLE_SESSION_COUNT = 20
@@ -56,6 +58,26 @@ def test_ddl_in_another_database_is_not_load_of_an_idle_tenant(create_cluster):
     time.sleep(2 * MEASUREMENT_INTERVAL_SECONDS)
     loads = {name: tenant["load"] for name, tenant in cluster.get_tenants().items()}
     assert loads[busy] > 2 * loads[idle]
+
+
+def test_resets_of_pooled_backends_are_not_load(create_cluster):
+    gateway = {"default_pool_mode": "transaction"}
+    cluster = create_postgres_cluster(create_cluster, 1, app_server_count=0, gateway=gateway)
+    pooled, direct = cluster.create_tenants("db-0", 2, file_count=0)
+    with (
+        connect_to_tenant(cluster, pooled) as first,
+        connect_to_tenant(cluster, pooled) as second,
+        connect_to_server(cluster, "db-0", direct) as connection,
+    ):
+        deadline = time.monotonic() + 1.5 * MAX_BURST_SECONDS
+        while time.monotonic() < deadline:
+            for client in (first, connection, second, connection):
+                client.execute("SELECT FROM pg_am")  # Without a table, no counter is reported.
+                time.sleep(0.02)
+        tenants = cluster.get_tenants()
+
+    assert read_gateway_metric(cluster, "resets") > 10
+    assert 0 < tenants[pooled]["load"] < 2 * tenants[direct]["load"]  # 3 times, with the resets
 
 
 def test_autovacuum_is_not_load_of_an_idle_tenant(create_cluster):

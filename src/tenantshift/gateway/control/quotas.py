@@ -70,9 +70,11 @@ class QuotaRenewer:
             quota.reserved_count,
             usage,
             quota.user.list_pids() if quota.user else [],
+            dict(quota.own_transaction_counts),
             server=endpoint.name,
             incarnation=endpoint.incarnation,
         )
+        quota.own_transaction_counts.clear()
         with contextlib.suppress(TenantshiftError):
             grant = await self._call_agent(request, RENEWAL_TIMEOUT_SECONDS)
             quota.count, quota.reserved_count = grant.count, grant.reserved_count

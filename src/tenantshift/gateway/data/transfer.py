@@ -33,6 +33,7 @@ _DISCARD_ALL = (
     + build_message(EXECUTE, bytes(5))
 )
 """`DISCARD ALL` commits without a Sync, so its replies share one packet with the next Query's."""
+_TRANSACTIONS_PER_RESET = 2
 _draw_uniformly = random.SystemRandom().uniform
 _FAULT_PREFIXES = ("08", "53", "57P", "58")  # connection, resources, shutdown, system
 
@@ -45,6 +46,8 @@ async def reset_backend(context: Context, backend: Backend, statements: bytes = 
     query = build_message(QUERY, b"%s%s%s\0" % (seed, _TEMP_BUFFERS_CHECK, statements))
     await backend.run_reset(_DISCARD_ALL + query)
     backend.is_clean = True
+    if not (target := backend.target).is_standby:
+        target.quota.own_transaction_counts[target.location.database] += _TRANSACTIONS_PER_RESET
 
 
 async def restore_session(session: "Session", backend: Backend) -> None:

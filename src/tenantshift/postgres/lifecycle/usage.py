@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 from tenantshift.handoff.load import LoadMeter, RateMeter
@@ -65,7 +65,7 @@ class _DatabaseUsage:
     footprint: Footprint
     counters: tuple[int, int] | None = None  # transactions and written rows
     session_milliseconds: float = 0.0  # Only a client's backend adds to this, with its counters.
-    catchup_count: int = 0  # not yet subtracted, because backends report their counters late
+    ignored_count: int = 0  # not yet subtracted, because backends report their counters late
     assumed_rate: float = 0.0
     measured_at: float = -math.inf
     measurement_timestamp: str = ""  # by the server's clock
@@ -137,6 +137,12 @@ class UsageTracker:
         database = self._get_database(name)
         database.assumed_rate = rate
         database.assumed_until = self._get_time() + ASSUMED_RATE_SECONDS
+
+    def ignore_transactions(self, counts: Mapping[str, int]) -> None:
+        """Subtract transactions that no client has requested from the load of their databases."""
+        for name, count in counts.items():
+            if (database := self._databases.get(name)) and database.counters:
+                database.ignored_count += count
 
     def _is_served(self, name: str) -> bool:
         is_internal = name == self._server.maintenance_database or name.startswith(TEMPLATE_PREFIX)
@@ -248,9 +254,9 @@ class UsageTracker:
             new_count = max(0, transaction_count - database.counters[0])
             if session_milliseconds == database.session_milliseconds:
                 new_count = 0  # Autovacuum uses a transaction for each table.
-            request_count = new_count - catchup_count - database.catchup_count
+            request_count = new_count - catchup_count - database.ignored_count
             database.requests.count += max(0, request_count)
-            database.catchup_count = max(0, -request_count)
+            database.ignored_count = max(0, -request_count)
             database.writes.count += max(0, row_count - database.counters[1])
             if row_count != database.counters[1]:
                 database.unmeasured_row_count += abs(row_count - database.counters[1])
