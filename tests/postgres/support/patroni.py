@@ -56,15 +56,20 @@ def expire_leader_lock(cluster, instance):
     send_etcd_request(cluster, instance.server, "txn", transaction)
 
 
-def send_etcd_request(cluster, server, method, request):
+def call_etcd_members(cluster, server, path, request):
+    """Yields the reply of each member that accepts the request."""
     configuration = _read_configuration(cluster, server)
     context = create_client_context(cluster.state_directory / "tls")
     for address in configuration["etcd3"]["hosts"]:
         connection = http.client.HTTPSConnection(address, timeout=2, context=context)
         with contextlib.suppress(OSError), contextlib.closing(connection):
-            connection.request("POST", f"/v3/kv/{method}", json.dumps(request))
-            if connection.getresponse().status == 200:
-                return
+            connection.request("POST", f"/v3/{path}", json.dumps(request))
+            if (response := connection.getresponse()).status == 200:
+                yield json.load(response)
+
+
+def send_etcd_request(cluster, server, method, request):
+    next(call_etcd_members(cluster, server, f"kv/{method}", request), None)
 
 
 def retain_leader_lock(cluster, instance):

@@ -163,6 +163,7 @@ class AgentElection:
             notify_clients = partial(self.promotion.publish, assignment, host, generation)
             await takeover.wait_for_lease_expiry(host, stored, notify_clients)
             await start_generation(session, stored, assignment, generation, host.timeline, claim)
+            self._is_peer_reachable = False  # The peer is not probed while this agent serves.
             version, capabilities = session.major_version, host.capabilities
             return PostgresServer(host.parameters, version, generation, capabilities), host
 

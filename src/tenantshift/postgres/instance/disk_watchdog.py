@@ -103,7 +103,7 @@ class DiskWatchdog:
         if not self._probe.get_problem():
             return False
         await self._wal_reader.read_state()  # It updates `position_since`.
-        if not self._is_hung() or not await patroni.can_release_leader_lock():
+        if not self._is_hung() or not await patroni.store.can_release_leader_lock():
             return False
         peers = await self._probe_peers()
         members = [p for p in peers.values() if p.system_identifier == patroni.system_identifier]
@@ -126,7 +126,7 @@ class DiskWatchdog:
         for process in self._killed_processes:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
-        await patroni.release_leader_lock()
+        await patroni.store.release_leader_lock()
         logger.warning("leader_disk_hangs")  # This is last, because the log can be on that disk.
 
 

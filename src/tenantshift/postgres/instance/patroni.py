@@ -1,9 +1,6 @@
 """Configures and runs Patroni, and calls its REST API."""
 
-import asyncio
-import base64
 import contextlib
-import http.client
 import json
 import os
 import sys
@@ -11,8 +8,7 @@ import sysconfig
 from pathlib import Path
 from typing import Any
 
-import structlog
-
+from tenantshift.postgres.instance.patroni_store import PatroniStore, send_request
 from tenantshift.postgres.instance.settings import InstanceSettings, PatroniSettings
 from tenantshift.postgres.sql.settings_check import PATRONI_DYNAMIC_PARAMETERS
 from tenantshift.protocol.errors import UnavailableError
@@ -26,12 +22,10 @@ from tenantshift.runtime.tls import (
     create_client_context,
 )
 
-REQUEST_TIMEOUT_SECONDS = 3.0
-RETRY_INTERVAL_SECONDS = 0.1
 CONTROL_FILE_NAME = "patronictl.yml"
 
 _DYNAMIC_CONFIGURATION: dict[str, Any] = {
-    "ttl": 20,  # Patroni's minimum
+    "ttl": 20,  # Patroni's minimum. `PrimaryMonitor` usually takes the lock sooner.
     "loop_wait": 1,
     "retry_timeout": 9,
     "failsafe_mode": True,
@@ -45,12 +39,8 @@ _SOCKET_TIMEOUT_MS = "3000"
 """A standby ignores `connect_timeout`, and would try an unreachable host for two minutes."""
 _WRAPPED_PROGRAMS = ("postgres", "pg_basebackup", "pg_rewind")
 
-logger = structlog.get_logger()
-
 
 class Patroni:
-    """The keys of each initialized data directory have their own namespace in etcd."""
-
     def __init__(
         self,
         settings: InstanceSettings,
@@ -64,14 +54,15 @@ class Patroni:
         self._context = context
         self._directory = directory
         self.system_identifier = system_identifier
-        self._namespace = f"/tenantshift/{system_identifier}/"
         self._tls = create_client_context(Path(patroni.tls_directory))
+        self.store = PatroniStore(settings, patroni, self._tls, system_identifier)
 
     async def run(self, programs: Path, parameters: dict[str, str], approval_socket: str) -> None:
         self._directory.copy_tls_files(Path(self._patroni.tls_directory))
         control = self._build_control_configuration(self._directory.path.absolute())
         write_service_file(self._directory.path / CONTROL_FILE_NAME, json.dumps(control, indent=2))
-        etcd_address = await self._store_dynamic_configuration(parameters)
+        shared = {name: parameters[name] for name in PATRONI_DYNAMIC_PARAMETERS & parameters.keys()}
+        etcd_address = await self.store.store_configuration(_DYNAMIC_CONFIGURATION, shared)
         with contextlib.ExitStack() as cleanup:
             descriptors: list[int] = []
 
@@ -108,25 +99,7 @@ class Patroni:
             await self._directory.run_child(argv, variables=variables, descriptors=descriptors)
 
     async def call_api(self, path: str, body: object = None) -> str:
-        return await self._send_request(self._patroni.api_address, path, body)
-
-    async def reserve_timeline(self, newest_timeline: int, lsn: int) -> int | None:
-        """Return an unused timeline above `newest_timeline`, or None without the leader lock.
-
-        Patroni records a timeline only after the promotion. Until then, the old primary could
-        take the leader lock again, without `pre_promote`.
-        """
-        key = self._encode_key("history")
-        for address in self._patroni.etcd_addresses:
-            with contextlib.suppress(UnavailableError):
-                history = await self._read_value(address, key) or []
-                ended_timeline = max([newest_timeline, *(int(line[0]) + 1 for line in history)])
-                history.append([ended_timeline, lsn, "promotion approved"])
-                request = {"key": key, "value": _encode_base64(json.dumps(history))}
-                transaction = self._build_leader_transaction({"request_put": request})
-                reply = await self._send_request(address, "/v3/kv/txn", transaction)
-                return ended_timeline + 1 if json.loads(reply).get("succeeded") else None
-        return None
+        return await send_request(self._tls, self._patroni.api_address, path, body)
 
     async def has_leader_lock(self) -> bool:
         try:
@@ -135,44 +108,6 @@ class Patroni:
             return False
         return True
 
-    async def can_release_leader_lock(self) -> bool:
-        """Return whether etcd says that this instance has the lock, and Patroni is not paused."""
-        for address in self._patroni.etcd_addresses:
-            with contextlib.suppress(UnavailableError):
-                configuration = await self._read_value(address, self._encode_key("config")) or {}
-                read = {"request_range": {"key": self._encode_key("leader")}}
-                transaction = self._build_leader_transaction(read)
-                reply = await self._send_request(address, "/v3/kv/txn", transaction)
-                return bool(json.loads(reply).get("succeeded")) and not configuration.get("pause")
-        return False
-
-    async def release_leader_lock(self) -> None:
-        """Patroni and PostgreSQL must not run. If no etcd member answers, the lock expires."""
-        for address in self._patroni.etcd_addresses:
-            with contextlib.suppress(UnavailableError):
-                await self._delete_leader_key(address)
-                return
-
-    async def _delete_leader_key(self, address: str) -> None:
-        deletion = {"request_delete_range": {"key": self._encode_key("leader")}}
-        await self._send_request(address, "/v3/kv/txn", self._build_leader_transaction(deletion))
-
-    def _encode_key(self, name: str) -> str:
-        return _encode_base64(f"{self._namespace}{self._patroni.scope}/{name}")
-
-    def _build_leader_transaction(self, operation: object) -> object:
-        """etcd applies `operation` only if this instance has the leader lock."""
-        key, own_name = self._encode_key("leader"), _encode_base64(self._settings.name)
-        return {
-            "compare": [{"key": key, "target": "VALUE", "value": own_name}],
-            "success": [operation],
-        }
-
-    async def _read_value(self, address: str, key: str) -> Any:
-        reply = await self._send_request(address, "/v3/kv/range", {"key": key})
-        items = json.loads(reply).get("kvs")
-        return json.loads(base64.b64decode(items[0]["value"])) if items else None
-
     def _build_control_configuration(self, files: Path) -> dict[str, Any]:
         authority, certificate, key = (
             str(files / name) for name in (CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME)
@@ -180,7 +115,7 @@ class Patroni:
         etcd = {"hosts": self._patroni.etcd_addresses, "protocol": "https"}
         return {
             "scope": self._patroni.scope,
-            "namespace": self._namespace,
+            "namespace": self.store.namespace,
             "etcd3": {**etcd, "cacert": authority, "cert": certificate, "key": key},
             "ctl": {"cacert": authority, "certfile": certificate, "keyfile": key},
         }
@@ -229,51 +164,3 @@ class Patroni:
     def _build_addresses(self, address: str) -> dict[str, str]:
         host, port = self._context.get_listen_address(address)
         return {"listen": f"{host}:{port}", "connect_address": address}
-
-    async def _store_dynamic_configuration(self, parameters: dict[str, str]) -> str:
-        """Apply the fleet's settings, and return the etcd member that answered. `pause` is kept.
-
-        Also release a leader lock from before the restart, which Patroni does up to 4 s later.
-        """
-        key, logged_errors = self._encode_key("config"), set()
-        shared = {name: parameters[name] for name in PATRONI_DYNAMIC_PARAMETERS & parameters.keys()}
-        while True:
-            for address in self._patroni.etcd_addresses:
-                try:
-                    value = await self._read_value(address, key) or {}
-                    value |= _DYNAMIC_CONFIGURATION
-                    value.setdefault("postgresql", {}).setdefault("parameters", {}).update(shared)
-                    request = {"key": key, "value": _encode_base64(json.dumps(value))}
-                    await self._send_request(address, "/v3/kv/put", request)
-                    await self._delete_leader_key(address)
-                    return address
-                except UnavailableError as error:
-                    if str(error) not in logged_errors:
-                        logged_errors.add(str(error))
-                        logger.warning("patroni_waits_for_etcd", error=str(error))
-            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
-
-    async def _send_request(self, address: str, path: str, body: object) -> str:
-        """POST `body`, or GET if it is None."""
-        connection = http.client.HTTPSConnection(
-            address, timeout=REQUEST_TIMEOUT_SECONDS, context=self._tls
-        )
-
-        def exchange_messages() -> tuple[int, str]:
-            with contextlib.closing(connection):
-                arguments = ("GET", path) if body is None else ("POST", path, json.dumps(body))
-                connection.request(*arguments)
-                response = connection.getresponse()
-                return response.status, response.read().decode()
-
-        try:
-            status, text = await asyncio.to_thread(exchange_messages)
-        except (OSError, http.client.HTTPException) as error:
-            raise UnavailableError(f"{address}{path} does not answer: {error}") from None
-        if status >= http.HTTPStatus.BAD_REQUEST:
-            raise UnavailableError(f"{address}{path} answered {status=}: {text}")
-        return text
-
-
-def _encode_base64(text: str) -> str:
-    return base64.b64encode(text.encode()).decode()

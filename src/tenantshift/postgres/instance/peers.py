@@ -16,6 +16,7 @@ from tenantshift.postgres.instance.settings import (
 from tenantshift.protocol.network import Network, Request
 
 PROBE_TIMEOUT_SECONDS = 1.0
+SILENCE_SECONDS = 0.9
 CALL_TIMEOUT_SECONDS = 30.0
 
 
@@ -28,24 +29,41 @@ class PeerClient:
         """Whether probes carry this instance's address, which the peers' flags may lack."""
         self._settings = settings
         self._network = network
+        self._silent_peers: set[InstanceAddress] = set()
 
-    async def probe_peers(self) -> PeerStatuses:
-        """Return one status for each name. A replacement counts if the known address is silent."""
+    async def probe_peers(self, skips_silent: bool = False) -> PeerStatuses:
+        """Return one status for each name. A replacement counts if the known address is silent.
+
+        With `skips_silent`, do not wait for a peer that has not answered since a slow probe.
+        """
         peers = self._settings.list_peers()
         peers = [*self.replacements.list_addresses(peers), *peers]
-        request = ProbeInstance(
-            self._settings.get_own_address() if self.announces_address else None
-        )
-        replies = await asyncio.gather(
-            *(self._network.call(p.rpc_address, request, PROBE_TIMEOUT_SECONDS) for p in peers),
-            return_exceptions=True,
-        )
+        calls = {peer: self.probe_peer(peer, PROBE_TIMEOUT_SECONDS) for peer in peers}
+        skipped = self._silent_peers if skips_silent else set()
+        if awaited := [call for peer, call in calls.items() if peer not in skipped]:
+            await asyncio.wait(awaited)
         statuses = {
-            peer.name: (peer, reply)
-            for peer, reply in zip(peers, replies, strict=True)
-            if isinstance(reply, InstanceStatus)
+            peer.name: (peer, call.result())
+            for peer, call in calls.items()
+            if call.done() and not call.exception()
         }
         return dict(statuses.values())
+
+    def probe_peer(
+        self, peer: InstanceAddress, timeout_seconds: float
+    ) -> asyncio.Future[InstanceStatus]:
+        loop = asyncio.get_running_loop()
+        timer = loop.call_later(SILENCE_SECONDS, self._silent_peers.add, peer)
+
+        def record_outcome(call: asyncio.Future[InstanceStatus]) -> None:
+            timer.cancel()
+            if not (call.cancelled() or call.exception()):
+                self._silent_peers.discard(peer)
+
+        sender = self._settings.get_own_address() if self.announces_address else None
+        call = self._network.call(peer.rpc_address, ProbeInstance(sender), timeout_seconds)
+        call.add_done_callback(record_outcome)
+        return call
 
     async def call_peers(self, request: Request[None]) -> None:
         """Send `request` to every peer, and raise unless all of them reply."""

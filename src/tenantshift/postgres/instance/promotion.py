@@ -4,7 +4,7 @@ Patroni elects a leader, but trusts its disk: it restarts a primary whose disk i
 is damaged. These rules do not depend on etcd's contents, which can be old as well.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from enum import Enum, auto
 
 from tenantshift.postgres.instance.settings import (
@@ -210,6 +210,28 @@ def can_replace_leader(peers: Collection[InstanceStatus], count: int) -> bool:
         if peer.wal
     )
     return standby_count > count_synchronous_standbys(count)
+
+
+def has_spare_standby(instance_count: int) -> bool:
+    """Return whether a server commits without one instance. One of two does not."""
+    return instance_count - 1 > count_synchronous_standbys(instance_count)
+
+
+def choose_successor(statuses: Mapping[str, InstanceStatus], instance_count: int) -> str | None:
+    """Return the standby that should take the lock of a lost primary. `statuses` are by name.
+
+    Enough standbys must have lost it that they can commit, and that it cannot. Each of them has
+    caught up since its start, so a further failover needs a repaired server.
+    """
+    for lost_name in {status.lost_primary_name for status in statuses.values()} - {None, *statuses}:
+        positions = {
+            name: status.wal.position
+            for name, status in sorted(statuses.items())
+            if status.lost_primary_name == lost_name and status.wal and status.wal.is_verified
+        }
+        if len(positions) > count_synchronous_standbys(instance_count):
+            return max(positions, key=positions.__getitem__)
+    return None
 
 
 def _has_read_local_wal(wal: WalState) -> bool:

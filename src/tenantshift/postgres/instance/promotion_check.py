@@ -78,7 +78,7 @@ class PromotionCheck:
         next_log_time = get_time() + LOG_INTERVAL_SECONDS
         await self._detach_standby(await self._read_status())
         while not is_abandoned():
-            peers = await self._peers.probe_peers()
+            peers = await self._peers.probe_peers(skips_silent=not self.force_file.exists())
             own = await self._read_status()
             position_since = self._wal_reader.position_since
             await self._detach_standby(own)
@@ -101,7 +101,9 @@ class PromotionCheck:
                 if (is_complete or get_time() > lease_end) and not self._is_replaying_copy(own):
                     await self._restrict_quorum(own, peers)
                     return await self._prepare_promotion(own, verdict)
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            remaining_seconds = lease_end - get_time()
+            is_last_wait = 0 < remaining_seconds < 2 * POLL_INTERVAL_SECONDS
+            await asyncio.sleep(remaining_seconds if is_last_wait else POLL_INTERVAL_SECONDS)
         return False
 
     async def copy_missing_wal(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
@@ -178,7 +180,7 @@ class PromotionCheck:
     async def _reserve_timeline(self, own: WalState) -> int | None:
         """Positions are comparable only if no two promotions take the same number."""
         newest_timeline = max([own.timeline, *self._guard.files.list_history_timelines()])
-        timeline = await self._patroni.reserve_timeline(newest_timeline, own.replay_lsn)
+        timeline = await self._patroni.store.reserve_timeline(newest_timeline, own.replay_lsn)
         if timeline is None:
             logger.warning("promotion_refused_without_leader_lock")
             return None

@@ -127,6 +127,7 @@ class InstanceStatus(Struct, frozen=True):
     unchecked_wal_upstreams: frozenset[str] = frozenset()  # which could extend `unchecked_wal`
     has_responsive_disk: bool = False  # No recent write to it was slow.
     sync_marker: SyncMarker | None = None  # possibly of an earlier installation
+    lost_primary_name: str | None = None  # This standby's primary, if it has stopped answering
 
     @property
     def is_empty(self) -> bool:

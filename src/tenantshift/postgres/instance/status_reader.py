@@ -35,6 +35,7 @@ class StatusReader:
         self.guard: DataGuard | None = None
         """The guard of the running Patroni, or None before its start and on a single instance."""
         self.problem: str | None = "PostgreSQL has not started"
+        self.lost_primary_name: str | None = None
         self._files = files
         self._installations = installations
         self._peers = peers
@@ -90,6 +91,7 @@ class StatusReader:
             unchecked_wal_upstreams=upstreams,
             has_responsive_disk=self._disk_probe.is_responsive,
             sync_marker=self._sync_markers.latest,
+            lost_primary_name=self.lost_primary_name,
         )
         if status.is_ready:
             self.problem = self._repair_problem = None

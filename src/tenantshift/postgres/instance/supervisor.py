@@ -26,6 +26,7 @@ from tenantshift.postgres.instance.peers import PeerClient
 from tenantshift.postgres.instance.pid_file import replace_stale_pid
 from tenantshift.postgres.instance.planned_restart import PlannedRestart
 from tenantshift.postgres.instance.postmaster_watchdog import PostmasterWatchdog
+from tenantshift.postgres.instance.primary_monitor import PrimaryMonitor
 from tenantshift.postgres.instance.promotion_check import PromotionCheck
 from tenantshift.postgres.instance.reinstallation import Reinstaller
 from tenantshift.postgres.instance.replacements import PeerReplacements
@@ -230,9 +231,19 @@ class Supervisor:
             index_rebuild,
         )
         replica = PatroniReplica(self._settings, patroni, self._wal_reader, guard, promotion)
+        monitor = PrimaryMonitor(
+            self._settings,
+            patroni.store,
+            self._wal_reader,
+            self.status,
+            self._peers,
+            self._disk_probe,
+        )
         async with (
             ApprovalServer(guard, promotion).serve_approvals() as socket_name,
-            _run_monitors(self._monitor_instance(replica), index_rebuild.rebuild_indexes()),
+            _run_monitors(
+                self._monitor_instance(replica), index_rebuild.rebuild_indexes(), monitor.run()
+            ),
         ):
             await patroni.run(programs, parameters, socket_name)
 
