@@ -47,7 +47,9 @@ def build_postgres_parser() -> argparse.ArgumentParser:
     )
     add = parser.add_argument_group("PostgreSQL").add_argument
     add("--spare-count", type=int, default=1, help="further servers, empty and on the new version")
-    add("--gateway-count", type=int, help="on the control plane's machine, with --addresses")
+    add("--gateway-host-count", type=int, default=0, help="the last --addresses run the gateways")
+    add("--gateway-count", type=int, default=1, help="on each such machine, or the control plane's")
+    add("--drain", action="store_true", help="only drain the --rebuilt-count servers")
     add("--new-version", type=int, default=18, help="of PostgreSQL")
     add("--differing-schemas", action="store_true", help="vary each tenant's tables and columns")
     add("--schema-file", type=Path, help="SQL of an application, instead of the 600 tables")
@@ -57,7 +59,9 @@ def build_postgres_parser() -> argparse.ArgumentParser:
         default=True,
         help="list the hook in `erasing_hooks`, which version 0.1.0 lacks",
     )
-    add("--wait-sample-seconds", type=float, default=0.2, help="between samples of wait events")
+    add("--control-seconds", type=float, default=0, help="a first window without a rebuild")
+    add("--silent-seconds", type=float, default=0, help="for the idle cost, before any traffic")
+    add("--wait-sample-seconds", type=float, default=0.2, help="between wait samples; 0 takes none")
     add("--floor-cpu-seconds", type=float, default=2.1, help="least CPU time of a move")
     add("--floor-replay-seconds", type=float, default=0.43, help="the part of it that is replay")
     add("--script", choices=["plain", "tuned"], help="time this script instead of tenantshift")
@@ -82,6 +86,8 @@ def parse_postgres_options() -> argparse.Namespace:
         parser.error("--script=tuned needs empty targets, so it cannot follow a --plan")
     if options.script and not options.plan and not options.spare_count:
         parser.error("--script needs a --plan, or a --spare-count of at least 1")
+    if options.drain and (options.script or options.plan):
+        parser.error("--drain cannot be combined with --script or --plan")
     options.script = "plain" if options.plan else options.script
     options.peer_concurrency = options.peer_concurrency or PEER_CONCURRENCIES.get(options.script)
     options.loaded_servers = options.servers
@@ -116,10 +122,17 @@ def create_fleet(options: argparse.Namespace) -> dict[str, Any]:
         **options.fleet_settings,
         "server_defaults": defaults | options.fleet_settings.get("server_defaults", {}),
     }
-    if options.addresses:
-        fleet = remote_fleet.add_hosts(options, fleet)
-        if options.gateway_count:
-            fleet["hosts"][1]["gateway_count"] = options.gateway_count
+    return add_hosts(options, fleet) if options.addresses else fleet
+
+
+def add_hosts(options: argparse.Namespace, fleet: dict[str, Any]) -> dict[str, Any]:
+    first_gateway_index = len(options.addresses) - options.gateway_host_count
+    fleet = remote_fleet.add_hosts(options, fleet, first_gateway_index)
+    control_host, gateway_hosts = fleet["hosts"][1], fleet["hosts"][first_gateway_index:]
+    if gateway_hosts or options.gateway_count != 1:  # Commits with PgBouncer lack this key.
+        control_host["gateway_count"] = 0
+        for host in gateway_hosts or [control_host]:
+            host["gateway_count"] = options.gateway_count
     return fleet
 
 

@@ -262,6 +262,18 @@ def format_move_cost(result: Result) -> str:
     return f"CPU per move: {total:.2f} s without the control plane and Patroni; {parts}"
 
 
+def format_idle_cost(result: Result) -> Iterator[str]:
+    if not result.silent_span:
+        return
+    (start, end), costs = result.silent_span, Counter[str]()
+    for machine in result.machines:
+        usage = measure_usage(machine, start, end)
+        for kind in machine.samples[-1].process_seconds:
+            costs[kind] += 1000 * usage[kind] / (end - start) / len(result.servers)
+    parts = ", ".join(f"{kind} {cost:.2f}" for kind, cost in costs.most_common() if cost >= 0.01)
+    yield f"idle cost per server: {costs.total():.2f} ms of CPU time per second; {parts}"
+
+
 def format_steal(result: Result) -> str:
     shares = [
         measure_usage(machine, result.started_at, result.finished_at)["steal"]

@@ -13,6 +13,7 @@ from benchmarks.postgres_rebuild.servers import ServerDirectory
 from benchmarks.rebuild.tenants import ZIPF_EXPONENT
 
 THREADS_PER_SERVER = 6
+MAX_FILLED_SERVER_COUNT = 100
 OWNER_PASSWORD = "benchmark"
 TRAFFIC_TABLE = "CREATE TABLE public.traffic (id bigint PRIMARY KEY, payload text NOT NULL)"
 
@@ -77,7 +78,7 @@ def create_databases(
         servers.make_durable(server)
         return {tenant.name: item for tenant, item in zip(own_tenants, contents, strict=True)}
 
-    with ThreadPoolExecutor(options.server_count) as executor:
+    with ThreadPoolExecutor(min(options.server_count, MAX_FILLED_SERVER_COUNT)) as executor:
         results = executor.map(fill_server, options.loaded_servers)
         return {name: contents for result in results for name, contents in result.items()}
 

@@ -15,6 +15,9 @@ apt-get download zabbix-server-pgsql
 dpkg --extract zabbix-server-pgsql_*.deb zabbix
 zcat zabbix/usr/share/zabbix-server-pgsql/{schema,images,data}.sql.gz > "$output_directory/zabbix.sql"
 
+# Redmine's Gemfile loads only the adapters that this file names.
+settings_file=/etc/redmine/default/database.yml
+[ -e "$settings_file" ] || install -D -m 644 <(echo "production: {adapter: postgresql}") "$settings_file"
 export output_directory RAILS_ENV=production REDMINE_LANG=en SCHEMA="$PWD/schema.rb"
 pg_virtualenv -t bash -euo pipefail -c '
   createdb --template template0 --encoding UTF8 redmine

@@ -72,23 +72,28 @@ class LatencyComparison(NamedTuple):
     """The ratios are by server and role. Only `idle_ratios` decides the guard.
 
     `concurrent_ratios` compares with the median server that had no move at the same time, so a
-    stall of the client or of the gateway's machine does not change it.
+    stall of the client or of the gateway's machine does not change it. `control_ratios` applies the
+    guard to a window without a move, by server, so it shows what the machines alone cause.
     """
 
     idle_p99_ms: dict[str, float]
     idle_ratios: dict[str, float]
     concurrent_ratios: dict[str, float]
+    control_ratios: dict[str, float]
 
 
 def compare_latencies(result: Result) -> LatencyComparison:
     """A server with too few idle requests is compared with the median idle server."""
     requests = group_stationary_requests(result)
-    comparison = LatencyComparison({}, {}, {})
+    comparison = LatencyComparison({}, {}, {}, {})
+    control_window = IntervalSet([(result.idle_since - result.control_seconds, result.idle_since)])
     roles = {role: result.list_role_intervals(role) for role in ("source", "target")}
     quiet_requests = {}
     for server, items in requests.items():
         if p99s_ms := _list_idle_p99s_ms(items, result):  # One stall cannot raise a median.
             comparison.idle_p99_ms[server] = statistics.median_low(p99s_ms)
+            if p99_ms := _measure_p99_ms(items, control_window):
+                comparison.control_ratios[server] = p99_ms / comparison.idle_p99_ms[server]
         quiet_requests[server] = items
         for intervals in (item[server] for item in roles.values() if server in item):
             quiet_requests[server] = _select_requests(quiet_requests[server], intervals, False)
@@ -132,10 +137,10 @@ def measure_goodputs(result: Result) -> Iterator[float]:
 def measure_imbalances(result: Result) -> dict[str, float]:
     """Up to `spare_count` empty servers are spares, and do not count."""
     placements = result.first_placements | {move.tenant: move.target for move in result.moves}
-    spares = sorted(set(result.servers) - set(placements.values()))[: result.spare_count]
-    servers = [server for server in result.servers if server not in spares]
+    servers = set(result.servers) - set(result.drained_servers)
+    servers -= set(sorted(servers - set(placements.values()))[: result.spare_count])
     weights = {"tenants": dict.fromkeys(placements, 1), "load": result.load_weights}
-    return {name: measure_imbalance(item, placements, servers) for name, item in weights.items()}
+    return {name: measure_imbalance(item, placements, [*servers]) for name, item in weights.items()}
 
 
 def _format_guard(description: str, is_held: bool) -> str:
@@ -161,7 +166,7 @@ def _format_pauses(result: Result) -> Iterator[str]:
 
 def format_guards(result: Result) -> list[str]:
     """Returns the measurements, and then one `guard` line for each guard."""
-    idle_p99_ms, ratios, concurrent_ratios = compare_latencies(result)
+    idle_p99_ms, ratios, concurrent_ratios, control_ratios = compare_latencies(result)
     imbalances = measure_imbalances(result)
     lines = [
         "largest deviation from the mean: "
@@ -175,6 +180,8 @@ def format_guards(result: Result) -> list[str]:
         )
     if concurrent_ratios:
         lines.append(f"against servers without a move: {_format_ratios(concurrent_ratios)}")
+    if control_ratios:
+        lines.append(f"the same ratios without a rebuild: {_format_ratios(control_ratios)}")
     is_held = max(ratios.values(), default=math.inf) <= MAX_LATENCY_RATIO
     lines += [_format_guard(f"stationary p99 <= {MAX_LATENCY_RATIO}x", is_held)]
     if goodputs := list(measure_goodputs(result)):

@@ -19,7 +19,7 @@ from benchmarks.postgres_rebuild.peer import PeerRebuild, plan_chains
 from benchmarks.postgres_rebuild.peer_pooler import get_pooled_conninfo
 from benchmarks.postgres_rebuild.probe import PauseProbes
 from benchmarks.postgres_rebuild.resources import Machine
-from benchmarks.postgres_rebuild.result import Floor, Plan, Result, TimedMove, Timeline
+from benchmarks.postgres_rebuild.result import Floor, Plan, Result, Span, TimedMove, Timeline
 from benchmarks.postgres_rebuild.servers import ServerDirectory
 from benchmarks.postgres_rebuild.traffic_pool import TrafficPool
 from benchmarks.postgres_rebuild.waits import sample_waits
@@ -30,6 +30,8 @@ from tenantshift.verification.polling import wait_until
 WARM_UP_SECONDS = 5
 DELETION_TIMEOUT_SECONDS = 600
 CHECK_THREADS_PER_SERVER = 6
+MAX_CHECK_THREAD_COUNT = 128
+MAX_COMMAND_COUNT = 16
 
 
 def _parse_timeline(entries: list[dict]) -> Timeline:
@@ -73,6 +75,9 @@ class PostgresMeasurement:
         )
         self._urls: dict[str, str] = {}
         self._rollback_errors: list[str] = []
+        self._thread_count = min(
+            CHECK_THREADS_PER_SERVER * options.server_count, MAX_CHECK_THREAD_COUNT
+        )
 
     def run_measurement(self) -> Result:
         options, tenants = self._options, list(self._tenants.values())
@@ -81,22 +86,24 @@ class PostgresMeasurement:
         traffic = TrafficPool(
             tenants, options.requests_per_second, options.seed, self._get_client_conninfo
         )
-        conninfos = {server: self._servers.get_conninfo(server) for server in options.servers}
+        sampled_servers = options.servers if options.wait_sample_seconds else []
+        conninfos = {server: self._servers.get_conninfo(server) for server in sampled_servers}
         with self._peer.start_services() if self._peer else contextlib.nullcontext():
             print_progress("routing the tenants")
             self._route_tenants()
+            silent_span = self._observe_silent_fleet()
             print_progress("starting the traffic")
             with (
                 traffic.keep_sending(),
                 sample_waits(conninfos, options.wait_sample_seconds) as waits,
             ):
-                time.sleep(WARM_UP_SECONDS + options.idle_seconds)
+                time.sleep(WARM_UP_SECONDS + options.control_seconds + options.idle_seconds)
                 print_progress(f"rebuilding {len(options.rebuilt_servers)} servers")
                 started_at = time.time()
                 moves = sorted(self._rebuild_servers(traffic), key=lambda move: move.started_at)
                 returned_at = time.time()
                 print_progress(f"the last checkpoint starts after {returned_at - started_at:.1f} s")
-                with ThreadPoolExecutor(options.server_count) as executor:
+                with ThreadPoolExecutor(self._thread_count) as executor:
                     checkpoints = list(executor.map(self._finish_server, options.servers))
                 finished_at = time.time()
                 idle_pause_ms = self._observe_idle_fleet()
@@ -104,6 +111,9 @@ class PostgresMeasurement:
         first_placements = {tenant.name: tenant.server for tenant in tenants}
         placements = first_placements | {move.tenant: move.target for move in moves}
         self._check_tenants(expected, placements, traffic)
+        if not self._peer:
+            print_progress("running audit")
+            self._cluster.run_json("audit")
         for error in traffic.errors[:5]:
             print_progress(error)
         return Result(
@@ -125,7 +135,17 @@ class PostgresMeasurement:
             requests=traffic.requests,
             waits=waits,
             idle_pause_ms=idle_pause_ms,
+            control_seconds=options.control_seconds,
+            silent_span=silent_span,
+            drained_servers=options.rebuilt_servers if options.drain else [],
         )
+
+    def _observe_silent_fleet(self) -> Span | None:
+        """The first half of the wait lets the work that follows the adoption end."""
+        if not (seconds := self._options.silent_seconds):
+            return None
+        time.sleep(2 * seconds)
+        return time.time() - seconds, time.time()
 
     def _observe_idle_fleet(self) -> float:
         """Returns the idle fleet's write pause in ms on separate machines, and otherwise 0."""
@@ -151,14 +171,17 @@ class PostgresMeasurement:
         def wait_for_route(tenant: databases.Tenant) -> None:
             wait_until(lambda: can_connect(tenant), f"the gateway routes {tenant.name}")
 
-        with ThreadPoolExecutor(CHECK_THREADS_PER_SERVER * self._options.server_count) as executor:
-            if not self._peer:
+        def mark_spare(server: str) -> None:
+            self._cluster.run_json("server", "set", server, "--spare")
+
+        if not self._peer:
+            has_spares = "is_spare" in self._admin.list_servers()[0]  # Older commits lack them.
+            with ThreadPoolExecutor(MAX_COMMAND_COUNT) as executor:
                 list(executor.map(adopt_databases, self._options.loaded_servers))
-                for server in self._options.spare_servers:
-                    if "is_spare" in self._cluster.get_servers()[server]:  # Older commits lack it.
-                        self._cluster.run_json("server", "set", server, "--spare")
-                views = self._admin.list_items("/v1/tenants")
-                self._urls = {view["name"]: view["connection_url"] for view in views}
+                list(executor.map(mark_spare, self._options.spare_servers if has_spares else []))
+            views = self._admin.list_items("/v1/tenants")
+            self._urls = {view["name"]: view["connection_url"] for view in views}
+        with ThreadPoolExecutor(self._thread_count) as executor:
             list(executor.map(wait_for_route, self._tenants.values()))
 
     def _get_client_conninfo(self, tenant: databases.Tenant) -> str:
@@ -183,7 +206,10 @@ class PostgresMeasurement:
         if self._peer:  # The server has no tenant, so `rebuild` only runs the hook.
             return self._peer.follow_plan(self._plan, traffic, self._convert_servers)
         with self._probes.follow_moves(self._admin, self._options.probed_move_count):
-            self._convert_servers(*self._options.rebuilt_servers)
+            if self._options.drain:
+                self._cluster.run_json("drain", *self._options.rebuilt_servers)
+            else:
+                self._convert_servers(*self._options.rebuilt_servers)
             wait_until(
                 lambda: not self._admin.list_moves(), "the moves end", DELETION_TIMEOUT_SECONDS
             )
@@ -215,7 +241,7 @@ class PostgresMeasurement:
         is_due = server in self._options.rebuilt_servers and (
             not self._peer or server in self._conversions
         )
-        if is_due and version != self._options.new_version:
+        if is_due and not self._options.drain and version != self._options.new_version:
             sys.exit(f"{server} has {version=} after its rebuild")
         return started_at, time.time()
 
@@ -238,7 +264,7 @@ class PostgresMeasurement:
             has_writes = ids.issuperset(traffic.acknowledged_ids[tenant] + self._probed_ids[tenant])
             return has_writes and databases.read_contents(conninfo) == expected[tenant]
 
-        with ThreadPoolExecutor(CHECK_THREADS_PER_SERVER * self._options.server_count) as executor:
+        with ThreadPoolExecutor(self._thread_count) as executor:
             results = zip(expected, executor.map(is_intact, expected), strict=True)
             damaged = [tenant for tenant, is_equal in results if not is_equal]
         if damaged or traffic.stale_read_count:

@@ -13,6 +13,7 @@ import psycopg
 from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.guards import SECONDS_BEFORE_CUTOVER, summarize_durations
 from tenantshift.verification.pause_probe import SECONDS_AFTER_CUTOVER
+from tenantshift.verification.polling import retry_while_unavailable
 
 WRITE_INTERVAL_SECONDS = 0.005
 MIN_POLL_INTERVAL_SECONDS = 0.1
@@ -50,7 +51,7 @@ class PauseProbes:
             interval_seconds = MIN_POLL_INTERVAL_SECONDS
             while not is_stopped.wait(interval_seconds):
                 requested_at = time.monotonic()
-                views = admin.list_items("/v1/moves")
+                views = retry_while_unavailable(lambda: admin.list_items("/v1/moves"))
                 request_seconds = time.monotonic() - requested_at
                 interval_seconds = max(MIN_POLL_INTERVAL_SECONDS, request_seconds / MAX_POLL_SHARE)
                 self._open_ids = {view["id"] for view in views}

@@ -41,6 +41,7 @@ def format_report(result: Result) -> str:
         f"moves: {len(result.moves)}; rollbacks: {rollbacks.total()}; "
         f"failed requests: {failed_count}; "
         f"the command returned after {result.returned_at - result.started_at:.1f} s",
+        *breakdown.format_idle_cost(result),
         breakdown.format_steal(result),
         breakdown.format_rates(result),
         breakdown.format_move_cost(result),

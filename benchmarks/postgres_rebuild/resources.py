@@ -68,7 +68,8 @@ def _read_process_table() -> dict[int, ProcessStatus]:
 def _classify_root(process: ClusterProcess) -> str:
     if not process.server:
         return next((k for k in ("gateway", "etcd") if k in process.name), "control plane")
-    return "agent" if process.role == "db_server" else "supervisor"
+    is_agent = process.role == "db_server" and "-postgres-" not in process.name
+    return "agent" if is_agent else "supervisor"
 
 
 def _classify_descendant(pid: int, parent_kind: str) -> str:

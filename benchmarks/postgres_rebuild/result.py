@@ -61,6 +61,11 @@ class Result(Plan, kw_only=True):
     waits: dict[str, list[WaitSample]]
     idle_pause_ms: float = 0.0
     """On separate machines, the p99 of the probe's window without a move. It raises the guard."""
+    control_seconds: float = 0.0
+    """The traffic ran for this long before `idle_since`, without a move."""
+    silent_span: Span | None = None
+    """The tenants had routes, but no client."""
+    drained_servers: list[str] = []
 
     @property
     def duration_seconds(self) -> float:

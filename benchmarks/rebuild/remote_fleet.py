@@ -53,12 +53,14 @@ class HostCluster(LocalCluster):
         self.run_json("up", self.fleet_file, "--host", host, "--secrets-dir", secrets_directory)
 
 
-def add_hosts(options: argparse.Namespace, fleet: dict[str, Any]) -> dict[str, Any]:
-    """Places the members on the database machines in turn."""
-    client, control, *machines = options.addresses
+def add_hosts(
+    options: argparse.Namespace, fleet: dict[str, Any], end_index: int | None = None
+) -> dict[str, Any]:
+    """Places the members in turn on the database machines, which end at `end_index`."""
+    client, control, *machines = options.addresses[:end_index]
     control_roles = {"catalog": True, "orchestrator_count": 2, "app_server_count": APP_SERVER_COUNT}
     hosts = [{"name": client}, {"name": control, **control_roles}]
-    hosts += [{"name": address} for address in machines]
+    hosts += [{"name": address} for address in options.addresses[2:]]
     # With fewer machines than members, this stride keeps the first members on different machines.
     count = options.replica_count
     stride = count if len(machines) >= options.server_count * count else 1
