@@ -5,8 +5,10 @@ Only logins and the gateway's own statements are repeated here, never a client's
 
 import asyncio
 import contextlib
+from collections.abc import Mapping
 from typing import TYPE_CHECKING
 
+from tenantshift.concurrency.tasks import discard_future
 from tenantshift.gateway.data.backend import Backend
 from tenantshift.gateway.data.backend_login import connect_backend
 from tenantshift.gateway.data.context import Context
@@ -162,7 +164,7 @@ async def _check_out_backend(
     session: "Session", target: TenantTarget
 ) -> tuple[Pool, Backend] | None:
     """Return None if the attempt should be repeated for the same target."""
-    login, context = session.login, session.context
+    login = session.login
     pool = session.tenant.get_pool(login, target)
     key, parameters = login.build_pool_key(), login.startup.parameters
     may_reuse = session.is_greeted or not login.admission.needs_new_backend
@@ -178,10 +180,11 @@ async def _check_out_backend(
     try:
         if evicted:
             await asyncio.shield(evicted.exit)
-        if is_new:
-            role_oid = login.admission.role_oid
-            await connect_backend(backend, context.tls, login.secret, role_oid, parameters)
-            context.totals.opened_backend_count += 1
+        if is_new and may_reuse and session.is_greeted:
+            chosen = await _connect_unless_released(session, pool, backend, parameters)
+            backend, is_new = chosen, chosen is backend
+        elif is_new:
+            await _connect(session, backend, parameters)
         await restore_session(session, backend)
         if backend.is_retired:
             raise ConnectionResetError("the server has closed the connection")
@@ -194,6 +197,39 @@ async def _check_out_backend(
             return None
         raise
     return pool, backend
+
+
+async def _connect(session: "Session", backend: Backend, parameters: Mapping[bytes, bytes]) -> None:
+    login, context = session.login, session.context
+    await connect_backend(backend, context.tls, login.secret, login.admission.role_oid, parameters)
+    context.totals.opened_backend_count += 1
+
+
+async def _connect_unless_released(
+    session: "Session", pool: Pool, backend: Backend, parameters: Mapping[bytes, bytes]
+) -> Backend:
+    """Return `backend`, or one that is released first. `backend` then joins the pool later.
+
+    A login takes several times as long as a short transaction.
+    """
+
+    def finish_login(task: asyncio.Task[None]) -> None:
+        if task.cancelled() or task.exception():
+            backend.abort()
+        else:
+            pool.release_backend(backend)
+
+    login = asyncio.create_task(_connect(session, backend, parameters))
+    try:
+        released = await pool.wait_for_release(backend.key, login)
+    except asyncio.CancelledError:
+        discard_future(login)
+        raise
+    if released:
+        login.add_done_callback(finish_login)
+        return released
+    await login
+    return backend
 
 
 def _is_exiting(backend: Backend) -> bool:

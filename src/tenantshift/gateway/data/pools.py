@@ -6,7 +6,7 @@ See journal/design/gateway-connection-budget.md.
 import asyncio
 from collections import Counter, deque
 from collections.abc import Collection, Hashable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from tenantshift.gateway.data.backend import Backend
 from tenantshift.gateway.data.idle_sessions import IdleSessions
@@ -169,6 +169,7 @@ class Pool:
         self.waiters: deque[_BackendWaiter] = deque()
         self._reserved_backends: dict[Backend, None] = {}  # idle, but kept for their owners' bursts
         self._reservation_timer: asyncio.TimerHandle | None = None
+        self._release_waiters: dict[asyncio.Future[Backend], Hashable] = {}  # with their keys
 
     def is_unused(self) -> bool:
         return not (self.backends or self.waiters)
@@ -207,6 +208,29 @@ class Pool:
             budget.totals.queue_wait_count += 1
             budget.totals.queue_wait_seconds += get_boot_time() - waiter.created_at
 
+    async def wait_for_release(self, key: Hashable, login: asyncio.Task[None]) -> Backend | None:
+        """Return a backend that a client releases before `login` ends, and that no queue needs."""
+        release = asyncio.Future[Backend]()
+        self._release_waiters[release] = key
+        futures: list[asyncio.Future[Any]] = [release, login]
+        try:
+            await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+        except asyncio.CancelledError:
+            if release.done():
+                self.release_backend(release.result())
+            raise
+        finally:
+            self._release_waiters.pop(release, None)
+        return release.result() if release.done() else None
+
+    def _serve_release_waiter(self, backend: Backend) -> None:
+        for release, key in self._release_waiters.items():
+            if key == backend.key:
+                del self._release_waiters[release]
+                self.take_backend(backend)
+                release.set_result(backend)
+                return
+
     def take_backend(self, backend: Backend) -> None:
         backend.is_pooled = False
         if backend in self._reserved_backends:
@@ -239,6 +263,8 @@ class Pool:
                 self.serve_first_waiter()
             if backend.is_pooled:
                 budget.serve_waiters()
+        elif self._release_waiters:
+            self._serve_release_waiter(backend)
 
     def _start_reservation_timer(self) -> asyncio.TimerHandle:
         return asyncio.get_running_loop().call_later(BURST_GAP_SECONDS, self._end_reservations)

@@ -10,6 +10,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from tenantshift.postgres.sql.session import ConnectionFailedError, SqlSession
 
 MAX_IDLE_SESSIONS = 5
+SURPLUS_SECONDS = 2.0
+"""Further idle sessions stay for this long, so that a series of cutovers does not reconnect."""
 WAIT_TIMEOUT_SECONDS = 10.0
 """For a session that is in use, while the server refuses new connections."""
 RECONNECTION_INTERVAL_SECONDS = 0.25
@@ -20,7 +22,8 @@ SCARCITY_SECONDS = 30.0
 class SessionPool:
     def __init__(self, connect: Callable[[], Awaitable[SqlSession]]) -> None:
         self._connect = connect
-        self._idle_sessions: list[SqlSession] = []
+        self._idle_sessions: dict[SqlSession, float] = {}  # with the times of their release
+        self._surplus_timer: asyncio.TimerHandle | None = None
         self._used_count = 0  # including those that are connecting
         self._queue = asyncio.Lock()
         self._refusal = "no connection is free"
@@ -51,9 +54,22 @@ class SessionPool:
             raise
         finally:
             self._used_count -= 1
-        if session.is_idle and len(self._idle_sessions) < MAX_IDLE_SESSIONS:
-            self._idle_sessions.append(session)
+        if session.is_idle:
+            self._idle_sessions[session] = asyncio.get_running_loop().time()
+            self._close_surplus_sessions()
         else:
+            session.close()
+
+    def _close_surplus_sessions(self) -> None:
+        loop = asyncio.get_running_loop()
+        if self._surplus_timer:
+            self._surplus_timer.cancel()
+        for session, released_at in list(self._idle_sessions.items())[:-MAX_IDLE_SESSIONS]:
+            expires_at = released_at + SURPLUS_SECONDS
+            if expires_at > loop.time() and not self.has_recent_refusal():
+                self._surplus_timer = loop.call_at(expires_at, self._close_surplus_sessions)
+                return
+            del self._idle_sessions[session]
             session.close()
 
     async def _wait_for_session(self) -> SqlSession:
@@ -70,7 +86,7 @@ class SessionPool:
         """Return None if the server refuses a connection, but one of this agent's may get free."""
         if self._idle_sessions:
             self._used_count += 1
-            return self._idle_sessions.pop()
+            return self._idle_sessions.popitem()[0]
         if self._get_seconds_since_refusal() < RECONNECTION_INTERVAL_SECONDS:
             return None
         self._used_count += 1

@@ -6,10 +6,16 @@ import time
 import psycopg
 import pytest
 
-from tenantshift.gateway.data import session, statements
+from tenantshift.gateway.data import backend_login, session, statements
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import fetch_value
-from tests.postgres.support.data_plane import SYNC, build_execution, build_parse, build_request
+from tests.postgres.support.data_plane import (
+    SYNC,
+    TIMEOUT_SECONDS,
+    build_execution,
+    build_parse,
+    build_request,
+)
 
 CREATE_STATE = """
 SELECT set_config('app.user_id', '7', false), pg_advisory_lock(1), setseed(0);
@@ -83,6 +89,34 @@ def test_clients_keep_their_backends_while_the_pool_suffices(start_proxy):
     for client in (first, second) * 10:
         client.execute("SELECT")
     assert proxy.call("get_statistics").reset_count == reset_count
+
+
+@pytest.mark.parametrize("does_login_succeed", [True, False])
+def test_client_takes_a_backend_that_is_released_during_its_login(
+    start_proxy, executor, monkeypatch, does_login_succeed
+):
+    monkeypatch.setattr(backend_login, "CONNECT_TIMEOUT_SECONDS", 2 * TIMEOUT_SECONDS)
+    proxy = start_proxy(pool_size=2)
+    tenant = proxy.create_tenant()
+    first, second = proxy.connect(tenant), proxy.connect(tenant)
+    with proxy.instance.connect(tenant) as blocker, blocker.transaction():
+        first.execute("BEGIN")
+        pid = fetch_value(first, PID_QUERY)
+        first.execute("SET app.user_id = 7")
+        proxy.wait_for_statistic("opened_backend_count", 1)
+        blocker.execute("LOCK pg_db_role_setting")  # Each login reads it.
+        query = "SELECT pg_backend_pid(), current_setting('app.user_id', true)"
+        reply = executor.submit(lambda: second.execute(query).fetchone())
+        waiters = "SELECT min(pid) FROM pg_locks WHERE NOT granted"
+        login_pid = wait_until(lambda: fetch_value(blocker, waiters), "the login waits")
+        first.execute("COMMIT")
+
+        assert reply.result(TIMEOUT_SECONDS) == (pid, "")
+        if not does_login_succeed:
+            blocker.execute(f"SELECT pg_terminate_backend({login_pid})")
+
+    proxy.wait_for_statistic("idle_backend_counts", {"db-0": 1 + does_login_succeed})
+    proxy.wait_for_statistic("backend_counts", {"db-0": 1 + does_login_succeed})
 
 
 def test_reported_settings_follow_their_client(proxy):
