@@ -17,14 +17,10 @@ CATALOG_WRITE = re.compile(
     r"\b(UPDATE|DELETE\s+FROM|INSERT\s+INTO)\s+(ONLY\s+)?(pg_(?!temp\b)|\{catalog\})"
 )
 PERMITTED_FILES = {
-    "postgres/access/commands.py",
     "postgres/fencing/closed_databases.py",
     "postgres/fencing/legacy_markers.py",
-    "postgres/fencing/write_fence.py",
     "postgres/lifecycle/copies.py",
     "postgres/lifecycle/drop_obstacles.py",
-    "postgres/moves/change_feeds.py",
-    "postgres/moves/handoff_rename.py",
     "postgres/schema/amendments.py",
     "postgres/schema/catalog_statistics.py",
     "postgres/schema/confinement.py",
@@ -35,7 +31,6 @@ PERMITTED_FILES = {
     "postgres/schema/index_builds.py",
     "postgres/schema/properties.py",
     "postgres/schema/relation_oids.py",
-    "postgres/schema/roles.py",
     "postgres/schema/schema_roles.py",
     "postgres/schema/session_language.py",
     "postgres/schema/tables.py",
@@ -43,6 +38,7 @@ PERMITTED_FILES = {
     "postgres/schema/type_renumbering.py",
     "postgres/sql/catalog_text.py",
     "postgres/state/ownership.py",
+    "postgres/state/role_catalog.py",
     "postgres/transfer/adjustments.py",
     "postgres/transfer/large_objects.py",
     "postgres/transfer/read_views.py",

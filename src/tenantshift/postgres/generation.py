@@ -12,7 +12,9 @@ from tenantshift.handoff.held_copies import POLL_INTERVAL_SECONDS
 from tenantshift.handoff.ledger_check import RequestVerdict
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.access.commands import RoleCommands
+from tenantshift.postgres.access.password_sources import list_password_sources
 from tenantshift.postgres.access.transfer import ProvideAccess
+from tenantshift.postgres.access.verifiers import VerifierStore
 from tenantshift.postgres.failover.election import AgentElection
 from tenantshift.postgres.failover.gate_monitor import GateMonitor
 from tenantshift.postgres.failover.instance_marker import mark_instance
@@ -120,6 +122,9 @@ class AgentPrimary:
         self.cancellations = CancellationConfirmer(driver.server)
         self.preflight = Preflight(driver, self._pool_modes)
         self.roles = RoleCommands(driver.server, driver.ledger, driver.names)
+        sources = list_password_sources(context.settings, context.get_passwords)
+        self.verifiers = VerifierStore(driver.server, host.parameters, sources)
+        driver.server.refresh_verifiers = self.verifiers.refresh_verifiers
         self.absent_roles = driver.lifecycle.roles.absent_roles
         self.resources = ResourceMonitor(
             driver, service.problems, context.get_connection_parameters
@@ -313,6 +318,7 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     postgres.SetRoleVerifier: lambda primary: primary.roles.set_verifier,
     postgres.UpdateTenantRoles: lambda primary: primary.roles.update_tenant_roles,
     role_lookup.ListAbsentRoles: lambda primary: primary.absent_roles.list_absent_roles,
+    role_lookup.StoreRolePassword: lambda primary: primary.verifiers.store_password,
     role_lookup.ReportRoles: lambda primary: primary.absent_roles.report_roles,
     role_lookup.OfferRoles: lambda primary: primary.absent_roles.store_offer,
 }

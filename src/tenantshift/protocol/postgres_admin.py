@@ -47,6 +47,12 @@ class RoleSyncSpec(Input, frozen=True, kw_only=True):
     role: Annotated[str, Meta(max_length=63)]
 
 
+class RolePasswordSpec(RoleSyncSpec, frozen=True, kw_only=True):
+    """A login role and its current password."""
+
+    password: Annotated[str, Meta(min_length=1, max_length=1024, pattern=r"^[^\x00]*$")]
+
+
 class RoleSyncView(View, frozen=True, kw_only=True):
     """The servers that have the role, and now the same password hash for it."""
 

@@ -34,3 +34,10 @@ class OfferRoles(ServerRequest[None], frozen=True):
     copies: list[CopyId]
     reports: dict[str, list[RoleReport]]  # by role, for each one that was looked up
     unreachable_servers: list[str]
+
+
+class StoreRolePassword(ServerRequest[None], frozen=True):
+    """An agent without a superuser checks `password`, and stores only the role's verifier."""
+
+    role: str
+    password: str

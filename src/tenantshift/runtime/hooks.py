@@ -42,14 +42,34 @@ class HookRunner:
 
     async def run_hook(self, name: str, server: str, incarnation: int) -> None:
         """Raise `RefusedError`, with the end of the hook's output, unless it exits with 0."""
+        await self._run_hook(name, server, {"TENANTSHIFT_INCARNATION": str(incarnation)})
+
+    async def read_hook_result(self, name: str, server: str, variables: Mapping[str, str]) -> str:
+        """Like `run_hook`, but return the first line of its standard output, which no error has."""
+        with open(os.memfd_create("hook"), "rb") as result:
+            await self._run_hook(name, server, variables, result.fileno())
+            result.seek(0)
+            return result.readline().decode(errors="replace").rstrip("\r\n")
+
+    async def _run_hook(
+        self,
+        name: str,
+        server: str,
+        variables: Mapping[str, str],
+        result_descriptor: int | None = None,
+    ) -> None:
         if name not in self.commands:
             raise RefusedError(f"hook {name!r} is not configured for server {server}")
-        variables = {"TENANTSHIFT_SERVER": server, "TENANTSHIFT_INCARNATION": str(incarnation)}
+        variables = {"TENANTSHIFT_SERVER": server, **variables}
         # A file rather than a pipe: a daemon that the hook starts would keep a pipe open.
         with tempfile.TemporaryFile() as output:
             async with _run_watchdog() as watch_group:
                 failure = await self._run_command(
-                    self.commands[name], variables, output.fileno(), watch_group
+                    self.commands[name],
+                    variables,
+                    result_descriptor or output.fileno(),
+                    output.fileno(),
+                    watch_group,
                 )
             if failure is not None:
                 output.seek(max(0, output.seek(0, os.SEEK_END) - OUTPUT_TAIL_BYTES))
@@ -64,6 +84,7 @@ class HookRunner:
         argv: Sequence[str],
         variables: dict[str, str],
         output_descriptor: int,
+        error_descriptor: int,
         watch_group: Callable[[int], None],
     ) -> str | None:
         """Return how the command failed, or None."""
@@ -75,7 +96,7 @@ class HookRunner:
                 env={**os.environ, "PATH": path, **self.variables, **variables},
                 stdin=asyncio.subprocess.DEVNULL,
                 stdout=output_descriptor,
-                stderr=output_descriptor,
+                stderr=error_descriptor,
                 start_new_session=True,
             )
         except OSError as error:

@@ -7,7 +7,12 @@ from typing import Annotated, Literal
 import typer
 
 from tenantshift.cli.formatting import format_count
-from tenantshift.cli.parameters import FleetArgument, YesOption, parse_tenant_name
+from tenantshift.cli.parameters import (
+    FleetArgument,
+    YesOption,
+    parse_server_name,
+    parse_tenant_name,
+)
 from tenantshift.cli.session import CommandSession
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import read_deployment
@@ -24,6 +29,7 @@ from tenantshift.launcher.secret_files import (
 )
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.postgres import format_password_key
+from tenantshift.protocol.postgres_admin import RolePasswordSpec, RoleSyncView
 from tenantshift.runtime.credentials import derive_tenant_token, wait_for_reload
 
 KindArgument = Annotated[TokenKind, typer.Argument()]
@@ -146,6 +152,15 @@ def set_role_password(
     session: CommandSession,
     role: Annotated[str, typer.Argument(metavar="ROLE")],
     secrets_dir: SecretsOption = None,
+    server: Annotated[
+        str | None,
+        typer.Option(
+            "--server",
+            metavar="SERVER",
+            parser=parse_server_name,
+            help="Store only its verifier, on this server without a superuser.",
+        ),
+    ] = None,
 ) -> None:
     """Give this host's processes an existing role's password.
 
@@ -154,6 +169,14 @@ def set_role_password(
     hash. ROLE `server:NAME` is the agents' role on the existing server NAME. For that,
     `postgres`, `tenant_owner` and `tenantshift_sidecar`, run `down` and `up` afterwards.
     """
+    if server:
+        if secrets_dir:
+            raise InvalidRequestError("pass either --server or --secrets-dir")
+        client, _ = session.fleet.find_server(server)
+        spec = RolePasswordSpec(role=role, password=_read_password(role))
+        client.call("POST", f"/v1/servers/{server}/role-password", RoleSyncView, spec)
+        session.print_result({"role": role}, f"Stored the verifier of {role} on {server}.")
+        return
     is_generated = role in GENERATED_PASSWORD_ROLES
     if secrets_dir:
         store_password(secrets_dir, role, _read_password(role))

@@ -8,7 +8,6 @@ from collections.abc import Iterator
 
 from tenantshift.concurrency.tasks import get_first_result, map_concurrently
 from tenantshift.gateway.control.admissions import AdmissionClient
-from tenantshift.gateway.control.login_probe import probe_login
 from tenantshift.gateway.control.quotas import PROCESS_ID
 from tenantshift.gateway.control.reachability import is_socket_directory
 from tenantshift.gateway.control.server_watch import ServerWatch, WatchContext, WatchedPrimary
@@ -37,6 +36,7 @@ from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import ServerEndpoint
 from tenantshift.router.router import Router
+from tenantshift.runtime.login_probe import probe_login
 
 TENANT_RETENTION_SECONDS = 600.0
 """A tenant without connections is followed this long, so its next login needs no control plane."""

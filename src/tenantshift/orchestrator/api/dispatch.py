@@ -210,6 +210,6 @@ def _summarize_arguments(arguments: dict[str, Any]) -> str:
     summary = " ".join(
         f"{name}={msgspec.json.encode(value).decode()}"
         for name, value in values.items()
-        if value not in (None, [], {}, "")
+        if value not in (None, [], {}, "") and name != "password"
     )
     return summary[:MAX_ARGUMENTS_LENGTH]

@@ -9,6 +9,7 @@ from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.gateways import SetPoolMode
 from tenantshift.protocol.postgres import GetReleaseName, UpdateTenantRoles
 from tenantshift.protocol.preflight import SetDifferenceAcceptance
+from tenantshift.protocol.role_lookup import StoreRolePassword
 from tenantshift.protocol.types import CopyId
 
 routes = HttpRouteTable()
@@ -97,6 +98,17 @@ async def synchronize_role(
     """Copy a role's password hash from a server to the other PostgreSQL servers."""
     servers = await doctor.copy_role_verifier(context.get_services().core, name, body.role)
     return postgres_admin.RoleSyncView(servers=servers)
+
+
+@routes.add_route("POST", "/v1/servers/{name}/role-password")
+async def store_role_password(
+    context: AdminContext, name: admin.Name, body: postgres_admin.RolePasswordSpec
+) -> postgres_admin.RoleSyncView:
+    """Have a server without a superuser check a role's password, and store its verifier."""
+    core = context.get_services().core
+    recipient = adoption.get_postgres_recipient(core, name)
+    await core.commands.send(StoreRolePassword(body.role, body.password, **recipient))
+    return postgres_admin.RoleSyncView(servers=[name])
 
 
 @routes.add_route("POST", "/v1/tenants/{name}/accept-difference")

@@ -22,7 +22,7 @@ from tenantshift.protocol.role_lookup import ListAbsentRoles, OfferRoles, Report
 from tenantshift.protocol.types import CopyId, CopyRole
 
 _GROUPS_QUERY = """
-SELECT DISTINCT pg_get_userbyid(roleid) FROM pg_auth_members JOIN pg_authid m ON m.oid = member
+SELECT DISTINCT pg_get_userbyid(roleid) FROM pg_auth_members JOIN pg_roles m ON m.oid = member
 WHERE rolname = ANY(%s::name[])
 """
 

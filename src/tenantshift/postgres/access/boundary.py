@@ -28,12 +28,12 @@ _IS_LO_COMPATIBLE = "current_setting('lo_compat_privileges')::bool"
 # Memberships are found from their groups, because a provisioning role has one for each tenant.
 _GRAPH_QUERY = f"""
 WITH RECURSIVE lo_readers(oid) AS (
-    SELECT oid FROM pg_authid WHERE {_IS_LO_COMPATIBLE}
+    SELECT oid FROM tenantshift.authid WHERE {_IS_LO_COMPATIBLE}
     UNION SELECT setrole FROM pg_db_role_setting, unnest(setconfig) setting
     WHERE setdatabase = 0 AND CASE WHEN starts_with(setting, 'lo_compat_privileges=')
         THEN split_part(setting, '=', 2)::bool END),
 selected(oid) AS (
-    SELECT oid FROM pg_authid
+    SELECT oid FROM tenantshift.authid
     WHERE %s OR rolname = ANY(%s::name[]) OR rolbypassrls OR {_IS_UNRESTRICTED}
         OR oid IN (TABLE lo_readers)
     UNION SELECT member FROM selected, LATERAL (
@@ -42,7 +42,7 @@ options AS (
     SELECT member, roleid, array_remove(ARRAY[
         CASE WHEN bool_or(admin_option) THEN 'ADMIN' END,
         CASE WHEN bool_or(coalesce((fields -> 'inherit_option')::bool, (
-            SELECT rolinherit FROM pg_authid WHERE oid = member))) THEN 'INHERIT' END,
+            SELECT rolinherit FROM tenantshift.authid WHERE oid = member))) THEN 'INHERIT' END,
         CASE WHEN bool_or(coalesce((fields -> 'set_option')::bool, true)) THEN 'SET' END],
         NULL) AS names
     FROM selected, LATERAL (
@@ -63,7 +63,7 @@ SELECT rolname, rolcanlogin AND NOT starts_with(rolname, '{INTERNAL_ROLE_PREFIX}
         CASE WHEN rolreplication THEN 'REPLICATION' END], NULL),
     {_IS_UNRESTRICTED}
 FROM selected LEFT JOIN memberships USING (oid),
-    LATERAL (SELECT * FROM pg_authid WHERE oid = selected.oid OFFSET 0) r
+    LATERAL (SELECT * FROM tenantshift.authid WHERE oid = selected.oid OFFSET 0) r
 """
 _GRANTEE_NAME = f"CASE grantee WHEN 0 THEN '{PUBLIC}' ELSE pg_get_userbyid(grantee) END"
 _CONNECT_GRANTS = """aclexplode(nullif(coalesce(datacl, acldefault('d', datdba)), '{}'))

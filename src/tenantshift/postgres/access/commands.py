@@ -21,6 +21,7 @@ from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError
 from tenantshift.postgres.state.names import DatabaseNames
+from tenantshift.postgres.state.role_catalog import build_verifier_change
 from tenantshift.protocol import postgres
 from tenantshift.protocol.access import Boundary, RoleNode
 from tenantshift.protocol.errors import NotFoundError, RefusedError, StaleEpochError
@@ -88,6 +89,7 @@ class RoleCommands:
 
     async def _find_login_role(self, name: str) -> DatabaseRole | None:
         """A role without LOGIN counts if it has a password, which it would otherwise get back."""
+        await self._server.refresh_verifiers([name], 0)
         for role in await read_roles(self._server, [name]):
             if "REPLICATION" in role.attributes and not role.is_superuser:
                 raise RefusedError(
@@ -109,20 +111,24 @@ class RoleCommands:
         return role.verifier
 
     async def get_version(self, request: GetRoleVersion) -> str | None:
-        query = "SELECT xmin::text FROM pg_authid WHERE rolname = %s"
+        await self._server.refresh_verifiers([request.role], 0)
+        query = "SELECT version FROM tenantshift.authid WHERE rolname = %s"
         versions = await self._server.fetch_column(query, request.role)
         return versions[0] if versions and await self._find_login_role(request.role) else None
 
     async def set_verifier(self, request: postgres.SetRoleVerifier) -> None:
-        """`ALTER ROLE` cannot compare and swap."""
+        """Compare and swap. Only a superuser can lock the role, and so exclude `ALTER ROLE`."""
         role, verifier, version = map(
             quote_literal, (request.role, request.verifier, request.expected_version)
         )
+        await self._server.refresh_verifiers([request.role], 0)
+        lock = "FOR NO KEY UPDATE" * self._server.capabilities.is_superuser
         update = f"""BEGIN
-            UPDATE pg_authid SET rolpassword = {verifier}
-            WHERE rolname = {role} AND (xmin::text = {version} OR rolpassword = {verifier});
+            PERFORM FROM tenantshift.authid
+            WHERE rolname = {role} AND (version = {version} OR rolpassword = {verifier}) {lock};
             IF NOT FOUND THEN RAISE 'role % has changed meanwhile: run the command again', {role};
-            END IF; END"""
+            END IF;
+            {build_verifier_change(request.role, request.verifier)}; END"""
         async with self._server.borrow_session() as session:
             await session.commit_durably(f"DO {quote_literal(update)}")
 

@@ -6,16 +6,18 @@ here is then superseded. After a deletion it is still current, and a restored te
 
 from collections.abc import Collection
 
-from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.state.migrations import DEPARTED_TENANTS_TABLE
+from tenantshift.postgres.state.role_catalog import build_verifier_change
 
 PASSWORD_DIGEST = "encode(sha256(textsend(coalesce(rolpassword, ''))), 'hex')"
 # Earlier releases, and earlier incarnations, recorded no reason for the roles that they disabled.
 _TABLES = f"""BEGIN IF to_regclass('tenantshift.superseded_passwords') IS NULL THEN
     CREATE TABLE tenantshift.superseded_passwords (role_oid oid PRIMARY KEY, digest text NOT NULL);
     INSERT INTO tenantshift.superseded_passwords SELECT oid, {PASSWORD_DIGEST}
-    FROM pg_authid JOIN tenantshift.roles ON role_oid = oid WHERE is_disabled AND NOT rolcanlogin;
+    FROM tenantshift.authid JOIN tenantshift.roles ON role_oid = oid
+    WHERE is_disabled AND NOT rolcanlogin;
     CREATE TABLE tenantshift.deleted_logins (
         tenant text, owner_oid oid, role_oid oid, PRIMARY KEY (tenant, owner_oid, role_oid));
 END IF; END"""
@@ -25,41 +27,43 @@ MAX_DEPARTED_TENANTS = 20
 
 _RECORD_MOVE_QUERY = f"""
 INSERT INTO tenantshift.superseded_passwords
-SELECT oid, {PASSWORD_DIGEST} FROM pg_authid WHERE rolname = ANY(%s::name[])
+SELECT oid, {PASSWORD_DIGEST} FROM tenantshift.authid WHERE rolname = ANY(%s::name[])
 ON CONFLICT (role_oid) DO UPDATE SET digest = excluded.digest RETURNING 1
 """
 _RECORD_TENANT_QUERY = f"""
 INSERT INTO tenantshift.departed_tenants AS known
-SELECT oid, ARRAY[%s::text] FROM pg_authid WHERE rolname = ANY(%s::name[]) ORDER BY oid
+SELECT oid, ARRAY[%s::text] FROM tenantshift.authid WHERE rolname = ANY(%s::name[]) ORDER BY oid
 ON CONFLICT (role_oid) DO UPDATE SET tenants =
     (excluded.tenants || array_remove(known.tenants, excluded.tenants[1]))[:{MAX_DEPARTED_TENANTS}]
 RETURNING 1
 """
 _DEPARTED_TENANTS_QUERY = """
-SELECT rolname, tenants FROM tenantshift.departed_tenants JOIN pg_authid ON oid = role_oid
+SELECT rolname, tenants FROM tenantshift.departed_tenants JOIN tenantshift.authid ON oid = role_oid
 WHERE rolname = ANY(%s::name[])
 """
 _DELETED_LOGIN_QUERY = """
-SELECT FROM tenantshift.deleted_logins JOIN pg_authid ON oid = role_oid
+SELECT FROM tenantshift.deleted_logins JOIN tenantshift.authid ON oid = role_oid
 WHERE rolname = %s AND tenant = ANY(%s::text[])
 """
 _RECORD_DELETION_QUERY = """
-INSERT INTO tenantshift.deleted_logins SELECT %s, datdba, r.oid FROM pg_database, pg_authid r
+INSERT INTO tenantshift.deleted_logins SELECT %s, datdba, r.oid FROM pg_database, pg_roles r
 WHERE datname = %s AND rolname = ANY(%s::name[]) AND rolcanlogin ON CONFLICT DO NOTHING RETURNING 1
 """
 _DELETED_LOGINS_QUERY = """
-SELECT rolname FROM tenantshift.deleted_logins JOIN pg_authid r ON r.oid = role_oid
+SELECT rolname FROM tenantshift.deleted_logins JOIN tenantshift.authid r ON r.oid = role_oid
 WHERE tenant = %s AND owner_oid = (SELECT datdba FROM pg_database WHERE datname = %s)
 """
 _SUPERSEDED_QUERY = f"""
-SELECT rolname FROM tenantshift.superseded_passwords JOIN pg_authid ON oid = role_oid
+SELECT rolname FROM tenantshift.superseded_passwords JOIN tenantshift.authid ON oid = role_oid
 WHERE digest = {PASSWORD_DIGEST} AND coalesce(rolname = ANY(%s::name[]), true)
 """
 _ORPHANS_STATEMENT = f"""
 DELETE FROM tenantshift.superseded_passwords
-WHERE NOT EXISTS (SELECT FROM pg_authid WHERE oid = role_oid AND digest = {PASSWORD_DIGEST});
-DELETE FROM tenantshift.departed_tenants WHERE role_oid NOT IN (SELECT oid FROM pg_authid);
-DELETE FROM tenantshift.deleted_logins WHERE role_oid NOT IN (SELECT oid FROM pg_authid)
+WHERE NOT EXISTS (
+    SELECT FROM tenantshift.authid WHERE oid = role_oid AND digest = {PASSWORD_DIGEST});
+DELETE FROM tenantshift.departed_tenants WHERE role_oid NOT IN (SELECT oid FROM tenantshift.authid);
+DELETE FROM tenantshift.verifiers WHERE role_oid NOT IN (SELECT oid FROM pg_roles);
+DELETE FROM tenantshift.deleted_logins WHERE role_oid NOT IN (SELECT oid FROM tenantshift.authid)
 """
 
 
@@ -107,11 +111,10 @@ async def delete_orphaned_departures(server: PostgresServer) -> None:
 def build_confirmation_statement(names: Collection[str]) -> str:
     """The hashes of `names` are current."""
     return (
-        "DELETE FROM tenantshift.superseded_passwords USING pg_authid WHERE oid = role_oid "
+        "DELETE FROM tenantshift.superseded_passwords USING pg_roles WHERE oid = role_oid "
         f"AND rolname = ANY(ARRAY[{', '.join(map(quote_literal, names))}]::name[])"
     )
 
 
 def build_erasure_statements(name: str) -> list[str]:
-    statement = f"ALTER ROLE {quote_identifier(name)} PASSWORD NULL"
-    return [statement, build_confirmation_statement([name])]
+    return [build_verifier_change(name, None), build_confirmation_statement([name])]

@@ -21,7 +21,7 @@ from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.postgres import DatabaseRole, RoleKind
 
 _ADMINISTRATORS_QUERY = """
-SELECT rolname, pg_get_userbyid(member) FROM pg_auth_members JOIN pg_authid g ON g.oid = roleid
+SELECT rolname, pg_get_userbyid(member) FROM pg_auth_members JOIN pg_roles g ON g.oid = roleid
 WHERE rolname = ANY(%s::name[]) AND admin_option
 """
 

@@ -13,6 +13,10 @@ from tenantshift.postgres.access.boundary import (
 )
 from tenantshift.postgres.schema.privileges import parse_setting
 from tenantshift.postgres.schema.properties import read_properties
+from tenantshift.postgres.schema.role_rights import (
+    find_missing_administration,
+    find_unknown_passwords,
+)
 from tenantshift.postgres.schema.roles import (
     INTERNAL_ROLE_PREFIX,
     DatabaseRoles,
@@ -48,15 +52,15 @@ UNION ALL SELECT tableoid, oid FROM pg_policy WHERE concat(polqual, polwithcheck
 _CANDIDATES_QUERY = f"""
 WITH RECURSIVE attached(oid) AS (
     SELECT role_oid FROM tenantshift.roles
-    UNION SELECT r.oid FROM tenantshift.logins JOIN pg_authid r ON rolname = role_name
+    UNION SELECT r.oid FROM tenantshift.logins JOIN tenantshift.authid r ON rolname = role_name
         JOIN pg_database d ON d.oid = database_oid WHERE is_carried AND d.oid >= 16384
-    UNION SELECT r.oid FROM pg_authid r, LATERAL (
+    UNION SELECT r.oid FROM tenantshift.authid r, LATERAL (
         SELECT FROM pg_shdepend
         WHERE refclassid = 'pg_authid'::regclass AND refobjid BETWEEN r.oid AND r.oid
             AND (dbid <> 0 OR classid = 'pg_database'::regclass) ORDER BY refobjid LIMIT 1) used
     UNION SELECT member FROM pg_auth_members JOIN attached ON roleid = attached.oid)
 SELECT rolname, oid IN (TABLE attached), rolcanlogin AND has_database_privilege(oid, %s, 'CONNECT')
-FROM pg_authid WHERE rolname !~ '^(pg_|{INTERNAL_ROLE_PREFIX})'
+FROM tenantshift.authid WHERE rolname !~ '^(pg_|{INTERNAL_ROLE_PREFIX})'
 """
 _QUOTES = re.compile(rb"""(['"])\1+""")
 
@@ -134,11 +138,15 @@ async def read_required_roles(
     )
     if boundary is None:
         raise RefusedError(f'database "{database}" does not exist')
+    if await server.refresh_verifiers([r.name for r in roles.roles if r.kind.is_created], 0):
+        roles = await read_database_roles(server, database, access.roles)
+    unknown = await find_unknown_passwords(server, roles.roles)
+    conflict = await find_missing_administration(server, roles.roles) or next(iter(unknown), None)
     if access.has_role_code:
         names = {role.name for role in roles.roles if role.kind is not RoleKind.ADMINISTRATOR}
         boundary = replace(boundary, tested_roles=frozenset(names))
     readers = (await read_role_graph(server, boundary)).collect_readers(boundary)
-    return replace(roles, boundary=boundary, readers=readers)
+    return replace(roles, boundary=boundary, readers=readers, source_conflict=conflict)
 
 
 async def read_all_roles(

@@ -2,12 +2,13 @@
 
 from tenantshift.postgres.schema.roles import INTERNAL_ROLE_PREFIX
 from tenantshift.postgres.sql.server import APPLICATION_NAME, PostgresServer
+from tenantshift.postgres.state.own_settings import DELETE_ORPHANED_SETTINGS
 
 # OFFSET keeps the planner from reading all roles.
 _RECORD_STATEMENT = f"""
 INSERT INTO tenantshift.logins
 SELECT DISTINCT datid, rolname, true FROM pg_stat_get_activity(NULL),
-    LATERAL (SELECT rolname, rolsuper FROM pg_authid WHERE oid = usesysid OFFSET 0) r
+    LATERAL (SELECT rolname, rolsuper FROM tenantshift.authid WHERE oid = usesysid OFFSET 0) r
 WHERE backend_type = 'client backend' AND datid IS NOT NULL AND NOT rolsuper
     AND NOT starts_with(rolname, '{INTERNAL_ROLE_PREFIX}')
     AND NOT starts_with(application_name, '{APPLICATION_NAME}')
@@ -41,5 +42,6 @@ async def store_logins(server: PostgresServer, database: str, logins: dict[str, 
 
 async def delete_orphaned_logins(server: PostgresServer) -> None:
     await server.execute(
-        "DELETE FROM tenantshift.logins WHERE database_oid NOT IN (SELECT oid FROM pg_database)"
+        "DELETE FROM tenantshift.logins WHERE database_oid NOT IN (SELECT oid FROM pg_database)",
+        DELETE_ORPHANED_SETTINGS,
     )

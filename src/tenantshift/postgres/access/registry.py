@@ -43,12 +43,12 @@ from tenantshift.protocol.postgres import (
 from tenantshift.protocol.types import CopyId
 
 _TRACKED_ROLES_QUERY = """
-SELECT rolname FROM tenantshift.roles JOIN pg_authid ON oid = role_oid
+SELECT rolname FROM tenantshift.roles JOIN pg_roles ON oid = role_oid
 WHERE NOT is_disabled AND rolcanlogin AND coalesce(rolname = ANY(%s::name[]), true)
 """
 _FORGET_STATEMENT = """
 DELETE FROM tenantshift.roles WHERE NOT EXISTS (
-    SELECT FROM pg_authid WHERE oid = role_oid AND rolcanlogin <> is_disabled)
+    SELECT FROM pg_roles WHERE oid = role_oid AND rolcanlogin <> is_disabled)
 """
 _OWNER_QUERY = "SELECT pg_get_userbyid(datdba) FROM pg_database WHERE datname = %s"
 _DROP_HISTORY_STATEMENT = """
@@ -274,6 +274,7 @@ class RoleRegistry:
     async def _plan_import(self, copy: CopyId | None, required: DatabaseRoles) -> RoleChanges:
         """Refuse the roles that differ on this server. `copy` is None for a dry run."""
         server, roles = self._server, {role.name: role for role in required.roles}
+        role_sql.refuse_conflict(required.source_conflict, "source")
         await role_sql.refuse_other_public_grants(server, required)
         idle_databases = [
             self._names.get_name(other)

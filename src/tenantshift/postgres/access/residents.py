@@ -32,7 +32,7 @@ _FIRST_USE_QUERY = """
 SELECT datname FROM (
     SELECT dbid FROM pg_shdepend
     WHERE refclassid = 'pg_authid'::regclass AND refobjid = (
-        SELECT oid FROM pg_authid WHERE rolname = %s) OFFSET 0) uses
+        SELECT oid FROM pg_roles WHERE rolname = %s) OFFSET 0) uses
 JOIN pg_database d ON d.oid = dbid WHERE datname = ANY(%s::name[]) LIMIT 1
 """
 

@@ -16,11 +16,11 @@ IF '\\x{digest}' <> (
     SELECT sha256(textsend(coalesce(string_agg(
         concat_ws(' ', rolcanlogin, coalesce(rolpassword, ''), coalesce(rolvaliduntil, 'infinity')),
         ',' ORDER BY rolname), '')))
-    FROM pg_authid WHERE rolname = ANY(ARRAY[{names}]::name[]))
+    FROM tenantshift.authid WHERE rolname = ANY(ARRAY[{names}]::name[]))
 THEN RAISE 'a login or a password changed during the cutover: move the tenant again';
 ELSIF EXISTS (
     SELECT FROM json_array_elements({memberships}) expected WHERE NOT EXISTS (
-        SELECT FROM pg_authid r JOIN pg_auth_members m ON member = r.oid
+        SELECT FROM tenantshift.authid r JOIN pg_auth_members m ON member = r.oid
         WHERE rolname = (expected ->> 0)::name AND pg_get_userbyid(roleid) = expected ->> 1
             AND coalesce((to_jsonb(m) -> (expected ->> 2))::bool,
                 expected ->> 2 = 'set_option' OR rolinherit) OFFSET 0))

@@ -18,16 +18,18 @@ from tenantshift.postgres.schema.roles import (
     read_roles,
 )
 from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.role_catalog import IS_UNNAMED_GRANTOR
 from tenantshift.protocol.postgres import RoleKind
 
 _MEMBERSHIPS_QUERY = f"""
-WITH names AS (SELECT oid FROM pg_authid WHERE rolname = ANY(%s::name[]))
+WITH names AS (SELECT oid FROM tenantshift.authid WHERE rolname = ANY(%s::name[]))
 SELECT pg_get_userbyid(roleid), m.rolname, m.rolcreaterole, m.rolcanlogin,
-    array_agg(CASE WHEN grantor = 10 OR current_setting('server_version_num')::int < 160000
+    array_agg(CASE WHEN {IS_UNNAMED_GRANTOR}
+        OR current_setting('server_version_num')::int < 160000
         THEN '' ELSE pg_get_userbyid(grantor) END)
 FROM (SELECT a.* FROM names JOIN pg_auth_members a ON roleid = names.oid
       UNION SELECT a.* FROM names JOIN pg_auth_members a ON member = names.oid) a
-    JOIN pg_authid m ON m.oid = member
+    JOIN tenantshift.authid m ON m.oid = member
 WHERE roleid >= 16384 AND NOT (m.rolsuper OR starts_with(m.rolname, '{INTERNAL_ROLE_PREFIX}'))
 GROUP BY 1, 2, 3, 4 ORDER BY 1, 2
 """

@@ -6,6 +6,7 @@ from typing import Any
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.problems import ProblemBoard
+from tenantshift.postgres.failover.endpoint import check_endpoint
 from tenantshift.postgres.failover.stale_primary import monitor_absent_standbys
 from tenantshift.postgres.fencing.database_gate import DatabaseGate
 from tenantshift.postgres.fencing.gated_rules import Audience
@@ -32,6 +33,8 @@ async def refuse_open_start(host: PrimaryHost) -> None:
 
     The keywords are written first, so that the operator's gated rules do not close the server.
     """
+    if not host.capabilities.is_superuser:  # Only the gateways wait for its check.
+        return
     gate = await StartGate.load(host.session)
     if not (obstacles := await gate.find_obstacles()):
         return
@@ -64,6 +67,9 @@ class GateMonitor:
     async def monitor_instances(self) -> None:
         """Gate the rules that an operator has added, and open the standbys that have restarted."""
         if self._server.is_restart_expected():  # This session's start may be an unchecked one.
+            return
+        if not self._server.capabilities.is_superuser:
+            await check_endpoint(self._server, self._host)
             return
         # This closes a stale primary, so it must not run concurrently with the rest.
         await monitor_absent_standbys(self._server, self._host, self._standbys)

@@ -100,7 +100,7 @@ class PromotionDelayMonitor:
         async with self._server.borrow_session() as session:
             manager = await read_settings_manager(session)
             is_synchronous = await session.fetch_value("SHOW synchronous_standby_names")
-            if is_synchronous and not manager.is_launched:
+            if is_synchronous and session.is_superuser and not manager.is_launched:
                 results = await gather_all(
                     self._check_standby(address, parameters, manager)
                     for address, parameters in self._host.other_hosts.items()

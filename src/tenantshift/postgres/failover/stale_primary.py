@@ -87,6 +87,10 @@ class PrimaryCheck:
     async def compare_standbys(self) -> None:
         """Raise `StalePrimaryError` after closing the databases and blocking replication."""
         with close_after_timeout(self._primary, CHECK_TIMEOUT_SECONDS):
+            if not self._primary.is_superuser:  # It has no listed standby, and no gate.
+                setting = await self._primary.fetch_value("SHOW synchronous_standby_names")
+                self.may_lack_commits = not parse_synchronous_standbys(setting).quorum_size
+                return
             manager = await read_settings_manager(self._primary)
             self._is_launched, self._has_patroni = manager.is_launched, bool(manager.patroni_scope)
             if self._is_launched:  # Its supervisor has compared it.
@@ -98,7 +102,7 @@ class PrimaryCheck:
             raise error
 
     async def admit_standbys(self) -> None:
-        if self._is_launched:
+        if self._is_launched or not self._primary.is_superuser:
             return
         with close_after_timeout(self._primary, CHECK_TIMEOUT_SECONDS):
             if self._current != self._stored:
@@ -109,6 +113,8 @@ class PrimaryCheck:
 
     async def block_replication(self) -> None:
         """Keep streaming and Patroni's rewind from overwriting WAL that only a standby has."""
+        if not self._primary.is_superuser:
+            return
         try:
             async with self._block_lock:
                 await (await StartGate.load(self._primary)).close(Audience.REPLICATION)

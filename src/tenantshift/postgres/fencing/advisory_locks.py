@@ -7,6 +7,8 @@ from typing import NamedTuple
 
 from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.termination import format_is_terminable
+from tenantshift.postgres.state.own_settings import format_own_setting
 from tenantshift.protocol.gateways import END_LOCK_HOLDERS_SETTING
 from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY, ROUTER_LOCK_KEY
 
@@ -17,10 +19,10 @@ _OWN_KEYS = ", ".join(
 _LOCKS = f"""pg_locks
 WHERE locktype = 'advisory' AND (classid, objid, objsubid) NOT IN ({_OWN_KEYS})
     AND database = (SELECT oid FROM pg_database WHERE datname = {{database}})"""
-_HAS_END_SETTING = f"""EXISTS (
-    SELECT FROM pg_db_role_setting
-    WHERE setdatabase = (SELECT oid FROM pg_database WHERE datname = {{database}})
-        AND setrole = 0 AND '{END_LOCK_HOLDERS_SETTING}=on' = ANY(setconfig))"""
+_END_SETTING = format_own_setting(
+    "(SELECT oid FROM pg_database WHERE datname = {database})", END_LOCK_HOLDERS_SETTING
+)
+_HAS_END_SETTING = f"({_END_SETTING} IS NOT DISTINCT FROM 'on')"
 # A lock without a PID belongs to a prepared transaction, for which the fence waits anyway.
 _HOLDERS_QUERY = f"""
 SELECT pid, format('%s/%s', classid, objid) FROM {_LOCKS}
@@ -41,8 +43,8 @@ SELECT pid, format('%s/%s', classid, objid), {{may_end}} FROM {_LOCKS}
 UNION ALL SELECT NULL, *, false FROM ({PREPARED_TRANSACTIONS_QUERY} LIMIT 1) prepared
 """
 _END_WAITERS_STATEMENT = f"""
-SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-WHERE backend_xid IS NULL AND {{may_end}}
+SELECT pg_terminate_backend(pid) FROM pg_stat_activity a
+WHERE backend_xid IS NULL AND {{may_end}} AND {format_is_terminable("a.pid")}
     AND pid IN (SELECT pid FROM {_LOCKS} AND NOT granted)
 """
 

@@ -89,7 +89,7 @@ class DatabaseGate:
             except SqlBusyError as error:
                 await self._add_rule(copy, str(error))
         if is_quarantined and copy not in self._rejected:
-            await self._server.execute(OLD_LEDGER.build_removal(name))
+            await self._server.execute(OLD_LEDGER.build_removal(self._server, name))
         # The fence of a superseded copy ends its sessions, after it has stopped the export.
         if copy in self._rejected or reason is not ClosureReason.SUPERSEDED:
             with contextlib.suppress(SqlBusyError):  # A paused backend exits once it resumes.
@@ -126,6 +126,8 @@ class DatabaseGate:
             await _reject_on_standby(standby, [*self._rejected.values()])
 
     async def _add_rule(self, copy: CopyId, cause: str) -> None:
+        if not self._server.capabilities.is_superuser:
+            raise SqlBusyError(cause)
         async with self._rule_lock:
             rejected = self._rejected | {copy: self._names.get_name(copy)}
             try:

@@ -32,6 +32,8 @@ async def read_hba_path(session: SqlSession) -> str:
 
 async def list_rejected_databases(session: SqlSession) -> set[str]:
     """Return the databases that have a rule. An unreadable file has none: no agent can edit it."""
+    if not session.is_superuser:
+        return set()
     try:
         text = await read_file(session, await read_hba_path(session))
     except SqlError:

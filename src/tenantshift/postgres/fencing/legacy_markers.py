@@ -34,7 +34,9 @@ SELECT FROM pg_ls_dir('pg_stat_tmp', true, false) name WHERE starts_with(name, '
 def build_login_block_removal(names: str) -> str:
     """Return statements for the databases in the SQL list `names`. They lock only blocked rows."""
     databases = f"SELECT oid FROM pg_database WHERE datname IN ({names})"
-    return _REMOVE_LOGIN_BLOCK.format(databases=databases)
+    statements = _REMOVE_LOGIN_BLOCK.format(databases=databases)
+    block = f"BEGIN IF current_setting('is_superuser')::bool THEN {statements}; END IF; END"
+    return f"DO {quote_literal(block)}"
 
 
 async def remove_replication_blocks(instance: SqlSession) -> None:

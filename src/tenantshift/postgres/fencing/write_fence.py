@@ -12,10 +12,12 @@ from tenantshift.postgres.fencing.advisory_locks import (
     PREPARED_TRANSACTIONS_QUERY,
     build_lock_literals,
 )
+from tenantshift.postgres.fencing.database_access import build_access_change
 from tenantshift.postgres.fencing.legacy_markers import build_login_block_removal
 from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import TERMINATION_TIMEOUT_SECONDS, PostgresServer
 from tenantshift.postgres.sql.session import BLOCKED_SQLSTATE, SqlBusyError, SqlError
+from tenantshift.postgres.sql.termination import format_is_terminable
 from tenantshift.protocol.errors import (
     CutoverBlockedError,
     FailureCause,
@@ -35,6 +37,7 @@ _TENANT_BLOCKS_SQLSTATE = "TS004"
 # These run on the server, because each round trip would prolong the write pause.
 _DECLARATIONS = """
 DECLARE target name := {database}; own_pids int[] := {own_pids}; pids int[]; blocker text;
+    remaining_pids int[]; backend_pid int;
     blocked_at timestamptz; deadline timestamptz := 'infinity';
     target_oid oid := (SELECT oid FROM pg_database WHERE datname = target);
 """
@@ -48,11 +51,21 @@ WHERE datname = {database} AND pid <> ALL({own_pids}) AND backend_type = 'client
     AND NOT (wait_event IS NOT DISTINCT FROM 'advisory' AND pg_blocking_pids(pid) && {own_pids})
     AND NOT (wait_event IS NOT DISTINCT FROM 'advisory' AND backend_xid IS NULL AND {may_end})
 """
-_TRANSACTIONS_QUERY = f"{_OPEN_TRANSACTIONS_QUERY} UNION ALL {PREPARED_TRANSACTIONS_QUERY} LIMIT 1"
+_PROTECTED_SESSIONS_QUERY = f"""
+SELECT format('only a superuser can end the session of pid %s (role %I)', pid, usename)
+FROM pg_stat_activity a
+WHERE NOT current_setting('is_superuser')::bool AND datname = {{database}}
+    AND pid <> ALL({{own_pids}}) AND backend_type <> 'autovacuum worker'
+    AND backend_start < {{started_before}} AND NOT {format_is_terminable("a.pid")}
+"""
+_UNENDABLE_QUERY = f"{PREPARED_TRANSACTIONS_QUERY} UNION ALL {_PROTECTED_SESSIONS_QUERY}"
+"""What blocks a freeze that may end sessions too."""
+_TRANSACTIONS_QUERY = f"{_OPEN_TRANSACTIONS_QUERY} UNION ALL {_UNENDABLE_QUERY} LIMIT 1"
 _SLEEP = """PERFORM pg_sleep(
     greatest(0.001, extract(epoch FROM clock_timestamp() - statement_timestamp()) / 200));"""
 # A backend that has passed the access check is in `pg_locks` before `pg_stat_activity`. A signalled
-# backend can still commit, so this waits until each has exited.
+# backend can still commit, so this waits until each has exited. An autovacuum worker changes no
+# row, and PostgreSQL ends it at the rename if the agent may not.
 _TERMINATE_SESSIONS = f"""
 pids := ARRAY(
     SELECT pid FROM pg_locks
@@ -61,8 +74,19 @@ pids := ARRAY(
 PERFORM pg_stat_clear_snapshot();
 pids := pids || ARRAY(SELECT pid FROM pg_stat_get_activity(NULL) WHERE datid = target_oid);
 LOOP
-    pids := ARRAY(SELECT pid FROM unnest(pids) pid
-                  WHERE CASE WHEN pid <> ALL(own_pids) THEN pg_terminate_backend(pid) END);
+    remaining_pids := ARRAY[]::int[];
+    FOREACH backend_pid IN ARRAY pids LOOP
+        CONTINUE WHEN backend_pid = ANY(own_pids);
+        BEGIN
+            CONTINUE WHEN NOT pg_terminate_backend(backend_pid);
+        EXCEPTION WHEN insufficient_privilege THEN
+            PERFORM pg_stat_clear_snapshot();
+            CONTINUE WHEN EXISTS (SELECT FROM pg_stat_get_activity(backend_pid)
+                                  WHERE backend_type = 'autovacuum worker');
+        END;
+        remaining_pids := remaining_pids || backend_pid;
+    END LOOP;
+    pids := remaining_pids;
     EXIT WHEN cardinality(pids) = 0;
     IF clock_timestamp() > deadline THEN
         RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = format('pids %s do not exit', pids);
@@ -83,7 +107,8 @@ LOOP
     {_SLEEP}
 END LOOP;
 """
-# No session is terminated while a prepared transaction would make that pointless.
+# No session is terminated while a prepared transaction or a protected session would
+# make that pointless.
 _BLOCK_WRITES = f"""
 IF NOT (SELECT datallowconn FROM pg_database WHERE datname = target) AND NOT EXISTS (
     SELECT FROM tenantshift.databases WHERE name = target AND is_frozen)
@@ -95,10 +120,10 @@ blocked_at := clock_timestamp();
 LOOP
     PERFORM pg_stat_clear_snapshot();
     blocker := coalesce(
-        ({{prepared_query}} LIMIT 1), ({{open_query}} LIMIT 1), ({{holder_query}}));
+        ({{unendable_query}} LIMIT 1), ({{open_query}} LIMIT 1), ({{holder_query}}));
     EXIT WHEN blocker IS NULL;
     IF clock_timestamp() - blocked_at > make_interval(secs => {{grace_seconds}}) THEN
-        EXIT WHEN {{ends_sessions}} AND NOT EXISTS ({{prepared_query}});
+        EXIT WHEN {{ends_sessions}} AND NOT EXISTS ({{unendable_query}});
         RAISE SQLSTATE '{_TENANT_BLOCKS_SQLSTATE}' USING MESSAGE = blocker;
     END IF;
     {_SLEEP}
@@ -108,7 +133,7 @@ IF (SELECT datallowconn FROM pg_database WHERE datname = target) THEN
 END IF;
 deadline := clock_timestamp() + make_interval(secs => 2 * {{grace_seconds}});
 {_TERMINATE_SESSIONS}
-blocker := ({{prepared_query}} LIMIT 1);
+blocker := ({{unendable_query}} LIMIT 1);
 IF blocker IS NOT NULL THEN
     RAISE SQLSTATE '{_TENANT_BLOCKS_SQLSTATE}' USING MESSAGE = blocker;
 END IF;
@@ -157,7 +182,7 @@ class Fence:
             access_statements=self._build_access_statements(is_allowed=False),
             open_query=self._format_query(_OPEN_TRANSACTIONS_QUERY, "blocked_at"),
             ends_sessions=self._ends_sessions,
-            prepared_query=self._format_query(PREPARED_TRANSACTIONS_QUERY, "'infinity'"),
+            unendable_query=self._format_query(_UNENDABLE_QUERY, "'infinity'"),
             holder_query=HOLDER_DESCRIPTION_QUERY.format(**self._literals),
             grace_seconds=grace_seconds,
         )
@@ -225,10 +250,9 @@ class Fence:
                 )
 
     def _build_access_statements(self, is_allowed: bool) -> str:
-        """Unlike ALTER DATABASE, an UPDATE also accepts the rest of an interrupted DROP."""
         database = self._literals["database"]
         return (
-            f"UPDATE pg_database SET datallowconn = {is_allowed} WHERE datname = {database}; "
+            f"{build_access_change(database, is_allowed)}; "
             f"UPDATE tenantshift.databases SET is_frozen = {not is_allowed} WHERE name = {database}"
         )
 
@@ -246,6 +270,6 @@ class Fence:
     async def find_long_transaction(self, min_age_seconds: float) -> str | None:
         """Describe a transaction that would probably make `block_writes` fail."""
         started_before = f"now() - make_interval(secs => {min_age_seconds})"
-        query = PREPARED_TRANSACTIONS_QUERY if self._ends_sessions else _TRANSACTIONS_QUERY
+        query = _UNENDABLE_QUERY if self._ends_sessions else _TRANSACTIONS_QUERY
         blockers = await self._server.fetch_column(self._format_query(query, started_before))
         return next(iter(blockers), None)

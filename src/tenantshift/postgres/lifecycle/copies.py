@@ -11,6 +11,7 @@ from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.access.registry import RoleRegistry
 from tenantshift.postgres.access.released_copies import admit_routes, fence_routes
+from tenantshift.postgres.fencing.database_access import build_access_change
 from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.lifecycle.drop_obstacles import remove_drop_obstacles
 from tenantshift.postgres.lifecycle.drop_queue import DropQueue
@@ -22,6 +23,9 @@ from tenantshift.postgres.lifecycle.row_tables import (
     is_row_table_complete,
 )
 from tenantshift.postgres.lifecycle.usage import UsageTracker
+from tenantshift.postgres.schema.properties import read_properties
+from tenantshift.postgres.schema.role_rights import find_missing_administration
+from tenantshift.postgres.schema.roles import read_database_roles, refuse_conflict
 from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError, SqlBusyError
@@ -32,7 +36,7 @@ from tenantshift.postgres.state.names import (
     Rename,
     format_partial_name,
 )
-from tenantshift.postgres.state.ownership import build_ownership_statement
+from tenantshift.postgres.state.ownership import build_ownership_statement, provide_owner_membership
 from tenantshift.postgres.state.suspects import list_suspect_databases
 from tenantshift.protocol.commands import CopyEntry
 from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
@@ -45,14 +49,38 @@ ACTIVATION_TERMINATION_SECONDS = 0.5
 TABLE_LOCK_TIMEOUT_SECONDS = 0.5
 TABLE_QUEUE_SECONDS = 5.0
 
+_FORCE_RENAME = """BEGIN
+IF current_setting('is_superuser')::bool THEN
+    UPDATE pg_database SET datname = {new_name}, datallowconn = {is_allowed}
+    WHERE datname = {old_name};
+ELSE
+    {statements};
+    PERFORM FROM pg_database WHERE datname = {new_name};
+END IF;
+IF NOT FOUND THEN
+    RAISE invalid_catalog_name USING MESSAGE = format('database "%s" does not exist', {old_name});
+END IF;
+END"""
+
 logger = structlog.get_logger()
 
 
 def build_rename_statements(old_name: str, new_name: str, is_allowed: bool) -> list[str]:
     """PostgreSQL refuses to rename a database that has a session or a prepared transaction."""
-    subject = f"ALTER DATABASE {quote_identifier(old_name)}"
-    renames = [f"{subject} RENAME TO {quote_identifier(new_name)}"] if old_name != new_name else []
-    return [f"{subject} ALLOW_CONNECTIONS {is_allowed}", *renames]
+    rename = f"ALTER DATABASE {quote_identifier(old_name)} RENAME TO {quote_identifier(new_name)}"
+    access_change = build_access_change(quote_literal(old_name), is_allowed)
+    return [access_change, *[rename] * (old_name != new_name)]
+
+
+def build_forced_rename(old_name: str, new_name: str, is_allowed: bool) -> str:
+    """A superuser updates the row, which no session, prepared transaction or lock prevents."""
+    block = _FORCE_RENAME.format(
+        old_name=quote_literal(old_name),
+        new_name=quote_literal(new_name),
+        is_allowed=is_allowed,
+        statements="; ".join(build_rename_statements(old_name, new_name, is_allowed)),
+    )
+    return f"DO {quote_literal(block)}"
 
 
 def build_rename_effects(
@@ -60,24 +88,16 @@ def build_rename_effects(
 ) -> list[str]:
     """With `is_allowed` the tenant gets the database, which is also opened unless `is_closed`.
 
-    With `is_exclusive` the statements fail unless nobody else uses or locks the database. Otherwise
-    they update its row, which no session, prepared transaction or lock on the database prevents.
+    With `is_exclusive` the statements fail unless nobody else uses or locks the database.
     """
-    name, new_name, is_open = rename.entry.name, rename.new_entry.name, is_allowed and not is_closed
-    update = (
-        f"UPDATE pg_database SET datname = {quote_literal(new_name)}, datallowconn = {is_open} "
-        f"WHERE datname = {quote_literal(name)} RETURNING 1"
-    )
-    checked_update = f"""BEGIN {update} INTO STRICT row_count; EXCEPTION WHEN no_data_found THEN
-        RAISE invalid_catalog_name USING MESSAGE =
-            format('database "%s" does not exist', {quote_literal(name)}); END"""
+    arguments = rename.entry.name, rename.new_entry.name, is_allowed and not is_closed
     return [
         *(
-            build_rename_statements(name, new_name, is_open)
+            build_rename_statements(*arguments)
             if is_exclusive
-            else [f"DO {quote_literal(f'DECLARE row_count int; {checked_update}')}"]
+            else [build_forced_rename(*arguments)]
         ),
-        build_ownership_statement(new_name, is_active=is_allowed),
+        build_ownership_statement(rename.new_entry.name, is_active=is_allowed),
         *rename.build_entry_statements(),
     ]
 
@@ -121,6 +141,7 @@ class DatabaseLifecycle:
         async with self._creation_slots:
             await self._names.store_original_name(copy, self._names.get_original_name(copy))
             await self.roles.provide_owner(copy, owner)
+            await provide_owner_membership(self._server, owner)
             await self._usage.drop_database(name)  # An earlier primary may have started it.
             await create_seeded_database(self._server, name, spec)
             await self._usage.measure_database(name)
@@ -133,11 +154,21 @@ class DatabaseLifecycle:
                 raise NotFoundError(f'database "{name}" does not exist, or is already a tenant')
             if name not in await list_suspect_databases(self._server):
                 await Fence(self._server, name).check_open()
+            await self._take_administration(name)
             await self.roles.enable_database_roles(copy, name)
             await admit_routes(self._server, copy.tenant, name)
             self._usage.reserved_databases.discard(self._names.get_name(copy))
             await self._names.store_entry(copy, DatabaseEntry(name, name, copy.epoch))
             await self._usage.measure_database(name)
+
+    async def _take_administration(self, name: str) -> None:
+        """Refuse a database that an agent without a superuser could not close."""
+        if not self._server.capabilities.is_superuser:
+            roles = (await read_database_roles(self._server, name)).roles
+            refuse_conflict(await find_missing_administration(self._server, roles), "server")
+            await provide_owner_membership(
+                self._server, (await read_properties(self._server, name)).owner
+            )
 
     async def create_row_table(self, copy: CopyId, table: str) -> None:
         """A transaction of the tenant can block this, so each tenant takes one slot at most."""

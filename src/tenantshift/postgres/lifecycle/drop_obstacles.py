@@ -8,6 +8,7 @@ from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlError, SqlSession
+from tenantshift.postgres.state.ownership import provide_owner_membership
 
 PUBLISHER_TIMEOUT_SECONDS = 10
 
@@ -16,7 +17,7 @@ SELECT datistemplate, datallowconn, EXISTS (SELECT FROM pg_prepared_xacts WHERE 
     OR EXISTS (SELECT FROM pg_subscription WHERE subdbid = d.oid)
 FROM pg_database d WHERE datname = %s
 """
-_PREPARED_QUERY = "SELECT gid FROM pg_prepared_xacts WHERE database = current_database()"
+_PREPARED_QUERY = "SELECT gid, owner FROM pg_prepared_xacts WHERE database = current_database()"
 _SUBSCRIPTIONS_QUERY = """
 SELECT subname, subslotname FROM pg_subscription JOIN pg_database d ON d.oid = subdbid
 WHERE datname = current_database()
@@ -40,20 +41,26 @@ async def remove_drop_obstacles(server: PostgresServer, database: str, was_live:
 
 async def _remove_inner_obstacles(server: PostgresServer, database: str, was_live: bool) -> None:
     with contextlib.closing(await server.open_session(database)) as session:
-        await _discard_prepared_transactions(session, database)  # One may lock the database's row.
+        await _discard_prepared_transactions(server, session, database)  # One may lock its row.
         fence = Fence(server, database, [session.pid])
         await fence.set_access(is_allowed=False)
         await fence.terminate_sessions()
-        await _discard_prepared_transactions(session, database)
-        # They would run the tenant's functions as a superuser.
-        await session.execute("UPDATE pg_event_trigger SET evtenabled = 'D'")
+        await _discard_prepared_transactions(server, session, database)
+        if session.is_superuser:  # They would run the tenant's functions as a superuser.
+            await session.execute("UPDATE pg_event_trigger SET evtenabled = 'D'")
         for name, slot in await session.fetch_rows(_SUBSCRIPTIONS_QUERY):
             await _drop_subscription(session, quote_identifier(name), slot, was_live)
 
 
-async def _discard_prepared_transactions(session: SqlSession, database: str) -> None:
-    for (identifier,) in await session.fetch_rows(_PREPARED_QUERY):
+async def _discard_prepared_transactions(
+    server: PostgresServer, session: SqlSession, database: str
+) -> None:
+    for identifier, owner in await session.fetch_rows(_PREPARED_QUERY):
+        if not session.is_superuser:
+            await provide_owner_membership(server, owner)
+            await session.execute(f"SET ROLE {quote_identifier(owner)}")
         await session.execute(f"ROLLBACK PREPARED {quote_literal(identifier)}")
+        await session.execute("RESET ROLE")
         logger.info("prepared_transaction_discarded", database=database, gid=identifier)
 
 

@@ -81,5 +81,9 @@ class DropQueue:
 
         # Each statement requests a checkpoint. While this one runs, they all get the next one,
         # and so delete their files at the same time.
-        checkpoints = [run_checkpoint()] if len(batch) > 1 else []
+        checkpoints = (
+            [run_checkpoint()]
+            if len(batch) > 1 and self._server.capabilities.can_checkpoint
+            else []
+        )
         await gather_all([*checkpoints, *(drop_database(*item) for item in batch)])

@@ -42,7 +42,7 @@ class OrphanDirectories:
 
     async def refresh(self) -> None:
         """Measure the directories at the first call, and later forget those that are removed."""
-        if self._footprints == {}:
+        if self._footprints == {} or not self._server.capabilities.is_superuser:
             return
         paths = await self._server.fetch_column(_DIRECTORIES_QUERY)
         if self._footprints is None:

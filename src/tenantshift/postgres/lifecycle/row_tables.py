@@ -14,7 +14,8 @@ from tenantshift.protocol.types import InitialCopySpec
 _UNSUPPRESSED_TRIGGERS_QUERY = """
 SELECT evtname FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
     JOIN pg_roles r ON r.oid = proowner
-WHERE evtenabled IN ('A', 'R') AND starts_with(evtevent, 'ddl_command') AND NOT rolsuper
+WHERE evtenabled IN ('A', CASE WHEN %s THEN 'R' ELSE 'O' END::"char")
+    AND starts_with(evtevent, 'ddl_command') AND NOT rolsuper
     AND current_setting('event_triggers', true) IS DISTINCT FROM 'off'
 """
 # The sequence may replace a dropped one, and a session that has written does not advance it again.
@@ -33,13 +34,18 @@ async def is_row_table_complete(session: SqlSession, table: str) -> bool:
 
 async def create_row_table(session: SqlSession, table: str) -> None:
     """The database's owner owns the table. Seeded rows have LSN 0."""
-    for (trigger,) in await session.fetch_rows(_UNSUPPRESSED_TRIGGERS_QUERY):
+    for (trigger,) in await session.fetch_rows(_UNSUPPRESSED_TRIGGERS_QUERY, session.is_superuser):
+        if not session.is_superuser:
+            raise RefusedError(
+                f'creating table {table} would run event trigger "{trigger}" as the agent: '
+                "create the table with SQL"
+            )
         raise RefusedError(
             f'creating table {table} would run event trigger "{trigger}" as a superuser: '
             "enable it without ALWAYS or REPLICA"
         )
     await session.execute(
-        SUPPRESS_EVENT_TRIGGERS,
+        *[SUPPRESS_EVENT_TRIGGERS] * session.is_superuser,
         "SELECT set_config('role', pg_get_userbyid(datdba), true) FROM pg_database "
         "WHERE datname = current_database()",
         f"CREATE SEQUENCE IF NOT EXISTS {LSN_SEQUENCE}",

@@ -8,11 +8,16 @@ from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 from tenantshift.handoff.load import LoadMeter, RateMeter
+from tenantshift.postgres.lifecycle.catalog_files import (
+    EMPTY_DATABASE_FILE_COUNT,
+    count_relation_files,
+)
 from tenantshift.postgres.lifecycle.catchup_counter import CatchupCounter
 from tenantshift.postgres.lifecycle.orphan_directories import DATA_DIRECTORIES, OrphanDirectories
 from tenantshift.postgres.sql.catalog_text import has_invalid_bytes, restore_bytes
 from tenantshift.postgres.sql.quoting import quote_identifier
 from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.state.names import TEMPLATE_PREFIX
 from tenantshift.protocol.types import CopyId, Footprint, TenantUsage
 
@@ -22,6 +27,8 @@ MEASUREMENT_SECONDS_PER_REFRESH = 0.1
 MAX_UNMEASURED_ROW_COUNT = 200
 MAX_UNMEASURED_SECONDS = 60.0
 """Within both limits, a database is measured again only if its directory has changed."""
+MIN_RECOUNT_SECONDS = 10.0
+"""Without a superuser, counting a database's files needs a new session in it."""
 MIN_TRAFFIC_RATE = 10.0
 """Moves are not paced on a server with fewer transactions per second."""
 MIN_TENANT_RATE = 1.0
@@ -29,16 +36,19 @@ MIN_TENANT_RATE = 1.0
 ASSUMED_RATE_SECONDS = 30.0
 
 # Sizes are stored, so that a new primary need not list millions of files before it can serve.
-_MEASURE_QUERY = f"""
-INSERT INTO tenantshift.footprints
-SELECT oid,
-    1 + (SELECT count(*) FROM {DATA_DIRECTORIES}, pg_ls_dir(parent || '/' || d.oid, true, false)),
-    coalesce(pg_database_size(oid), 0)
-FROM pg_database d WHERE {{condition}}
+_MEASURE_QUERY = """
+INSERT INTO tenantshift.footprints SELECT oid, {file_count}, size_bytes
+FROM pg_database d, coalesce(pg_database_size(oid), 0) size_bytes WHERE {condition}
 ON CONFLICT (database_oid) DO UPDATE
     SET file_count = excluded.file_count, size_bytes = excluded.size_bytes
 RETURNING file_count, size_bytes, statement_timestamp()::text
 """
+_LISTED_FILE_COUNT = f"""
+1 + (SELECT count(*) FROM {DATA_DIRECTORIES}, pg_ls_dir(parent || '/' || d.oid, true, false))"""
+# A relation has another file for each GiB. Without a count, the earlier one remains.
+_ESTIMATED_FILE_COUNT = f"""coalesce({{}} + (size_bytes >> 30),
+    (SELECT file_count FROM tenantshift.footprints WHERE database_oid = d.oid),
+    {EMPTY_DATABASE_FILE_COUNT})"""
 # The time of a file has whole seconds.
 _HAS_NEW_FILES_QUERY = f"""
 SELECT FROM pg_database d, {DATA_DIRECTORIES}, pg_stat_file(parent || '/' || d.oid, true)
@@ -55,6 +65,9 @@ WHERE datname IS NOT NULL
 _OVERHEAD_QUERY = """
 SELECT (SELECT count(*) FROM pg_ls_dir('pg_wal')) + (SELECT count(*) FROM pg_ls_dir('global'))
     + (SELECT count(*) FROM pg_ls_dir('pg_xact'))
+"""
+_RESTRICTED_OVERHEAD_QUERY = """
+SELECT (SELECT count(*) FROM pg_ls_waldir()) + 2 * (SELECT count(*) FROM pg_class WHERE relisshared)
 """
 
 
@@ -86,6 +99,7 @@ class UsageTracker:
         self._changed_during_refresh: set[str] = set()
         self._outdated: dict[str, None] = {}  # in the order of their first write
         self._rotation: deque[str] = deque()
+        self._postponed: set[str] = set()  # outdated, but counted too recently
         self.reserved_databases: set[str] = set()
         """Databases that a reservation covers."""
         self.request_rate = self.write_rate = self._traffic_rate = 0.0
@@ -160,13 +174,18 @@ class UsageTracker:
                 self._traffic_rate += database.assumed_rate if is_assumed else rate
                 self.write_rate += 0 if is_assumed else database.writes.compute_rate(now)
 
-    async def measure_database(self, name: str) -> Footprint:
+    async def measure_database(self, name: str, session: SqlSession | None = None) -> Footprint:
+        """Without a superuser, only a `session` in a closed database can count its files."""
         self._outdated.pop(name, None)
+        count = _LISTED_FILE_COUNT
+        if not self._server.capabilities.is_superuser:
+            estimate = await count_relation_files(self._server, name, session)
+            count = _ESTIMATED_FILE_COUNT.format(estimate or "NULL")
         if has_invalid_bytes(name):
-            query = _MEASURE_QUERY.format(condition="namesend(datname) = %s")
+            query = _MEASURE_QUERY.format(file_count=count, condition="namesend(datname) = %s")
             rows = await self._server.fetch_rows(query, restore_bytes(name))
         else:
-            query = _MEASURE_QUERY.format(condition="datname = %s")
+            query = _MEASURE_QUERY.format(file_count=count, condition="datname = %s")
             rows = await self._server.fetch_rows(query, name)
         for file_count, size_bytes, timestamp in rows:
             self._set_footprint(name, Footprint(file_count, size_bytes))
@@ -201,7 +220,9 @@ class UsageTracker:
         for name in rows.keys() - self._changed_during_refresh:
             self._update_database(name, *rows[name])
         self._sum_rates()
-        (file_count,) = await self._server.fetch_column(_OVERHEAD_QUERY)
+        is_superuser = self._server.capabilities.is_superuser
+        query = _OVERHEAD_QUERY if is_superuser else _RESTRICTED_OVERHEAD_QUERY
+        (file_count,) = await self._server.fetch_column(query)
         await self.orphans.refresh()
         self._overhead = Footprint(file_count + MARGIN_FILE_COUNT) + self.orphans.get_footprint()
         await self._measure_outdated_databases()
@@ -216,6 +237,8 @@ class UsageTracker:
         # VACUUM and checkpoints change files without writing a row.
         self._rotation = self._rotation or deque(self._databases)
         self._outdated[self._rotation.popleft()] = None
+        self._outdated.update(dict.fromkeys(self._postponed))
+        self._postponed.clear()
         deadline = self._get_time() + MEASUREMENT_SECONDS_PER_REFRESH
         while self._outdated and self._get_time() < deadline:
             name = next(iter(self._outdated))
@@ -226,6 +249,8 @@ class UsageTracker:
     async def _may_have_changed(self, name: str) -> bool:
         """Measuring reads the status of every file."""
         database = self._databases.get(name)
+        if database and not self._server.capabilities.is_superuser:
+            return self._is_recount_due(name, database)
         return (
             database is None
             or database.unmeasured_row_count > MAX_UNMEASURED_ROW_COUNT
@@ -237,6 +262,14 @@ class UsageTracker:
                 )
             )
         )
+
+    def _is_recount_due(self, name: str, database: _DatabaseUsage) -> bool:
+        """A session in a template or an import would delay its clone or its rename."""
+        if not (database.unmeasured_row_count and self._is_served(name)):
+            return False
+        if is_recent := self._get_time() - database.measured_at < MIN_RECOUNT_SECONDS:
+            self._postponed.add(name)
+        return not is_recent
 
     def _update_database(
         self,

@@ -48,6 +48,8 @@ class InstanceDisks(NamedTuple):
 async def measure_disks(session: SqlSession) -> InstanceDisks:
     """Raise `SqlError` if the instance cannot run `df`."""
     instance = f"PostgreSQL at {session.info.host}:{session.info.port}"  # Fails once it is closed.
+    if not session.is_superuser:
+        raise SqlError("only a superuser can run df")
     await session.execute(_RUN_DF)
     ((output, growth_bytes),) = await session.fetch_rows(_READ_QUERY)
     return parse_disks(instance, output, growth_bytes)

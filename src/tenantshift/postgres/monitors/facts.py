@@ -12,6 +12,7 @@ from tenantshift.postgres.access.commands import (
     read_occupied_graph,
 )
 from tenantshift.postgres.monitors.passwords import check_owner_password
+from tenantshift.postgres.monitors.restricted_role import check_restricted_role
 from tenantshift.postgres.moves.driver import PostgresDriver
 from tenantshift.postgres.schema.features import read_features
 from tenantshift.postgres.schema.role_uses import find_using_databases
@@ -23,16 +24,11 @@ from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import Finding, ServerFacts
 from tenantshift.protocol.types import ServerLimits
 
-# The agent's sessions override these settings, so they are read from the configuration files.
-_SESSION_DEFAULTS_QUERY = """
-SELECT name, coalesce(
-    (SELECT setting FROM pg_file_settings f WHERE lower(f.name) = lower(s.name)
-     ORDER BY seqno DESC LIMIT 1), boot_val)
-FROM pg_settings s WHERE name IN (
-    'TimeZone', 'DateStyle', 'IntervalStyle', 'search_path', 'default_text_search_config',
-    'lc_monetary', 'lc_numeric', 'lc_time', 'default_transaction_isolation',
-    'standard_conforming_strings', 'bytea_output')
-"""
+_SESSION_DEFAULTS = (
+    *("TimeZone", "DateStyle", "IntervalStyle", "search_path", "default_text_search_config"),
+    *("lc_monetary", "lc_numeric", "lc_time", "default_transaction_isolation"),
+    *("standard_conforming_strings", "bytea_output"),
+)
 _COLLATION_VERSIONS_QUERY = """
 SELECT library, version FROM (
     SELECT DISTINCT ON (1) CASE collprovider WHEN 'i' THEN 'ICU' ELSE 'libc' END, oid
@@ -43,9 +39,11 @@ _ASYNCHRONOUS_REPLICATION_QUERY = """
 SELECT bool_and(sync_state = 'async') FROM pg_stat_replication JOIN pg_stat_activity USING (pid)
 WHERE datid IS NULL AND replay_lsn IS NOT NULL
 """
+_LOGINS_QUERY = "SELECT rolname FROM pg_roles WHERE rolcanlogin"
 _OWNERS_QUERY = """
-SELECT DISTINCT rolname, rolcanlogin AND NOT rolsuper, rolpassword IS NOT NULL
-FROM pg_database JOIN pg_authid r ON r.oid = datdba WHERE datname = ANY(%s::name[])
+SELECT DISTINCT rolname, rolcanlogin AND NOT rolsuper,
+    rolpassword IS NOT NULL OR NOT current_setting('is_superuser')::bool
+FROM pg_database JOIN tenantshift.authid r ON r.oid = datdba WHERE datname = ANY(%s::name[])
 """
 
 
@@ -56,6 +54,8 @@ async def collect_facts(
 ) -> ServerFacts:
     server = driver.server
     databases = await driver.names.list_databases()
+    defaults = await server.read_default_settings()
+    await server.refresh_verifiers(await server.fetch_column(_LOGINS_QUERY), 0)
     roles = await list_enabled_roles(server)
     is_stored_password = driver.lifecycle.roles.access_check.is_stored_password
     facts = ServerFacts(
@@ -71,11 +71,12 @@ async def collect_facts(
             lambda: {role.name for role in roles if is_stored_password(role.name, role.verifier)}
         ),
         features=await read_features(server),
-        session_defaults=dict(await server.fetch_rows(_SESSION_DEFAULTS_QUERY)),
+        session_defaults={name: defaults[name] for name in _SESSION_DEFAULTS},
         collation_versions=dict(await server.fetch_rows(_COLLATION_VERSIONS_QUERY)),
     )
     await _check_programs(driver, facts)
     await _check_replication(connection_parameters, facts)
+    facts.findings.extend(await check_restricted_role(server, [*required_roles.values()]))
     owners = await server.fetch_rows(_OWNERS_QUERY, databases)
     facts.findings.extend(_check_owners(owners, roles_with_password))
     facts.findings.extend(
@@ -104,7 +105,8 @@ async def _check_programs(driver: PostgresDriver, facts: ServerFacts) -> None:
         except RefusedError as error:
             facts.findings.append(Finding("error", *str(error).split(": ", 1)))
     try:
-        await driver.server.execute("LOAD 'test_decoding'")
+        if driver.server.capabilities.is_superuser:
+            await driver.server.execute("LOAD 'test_decoding'")
     except SqlError as error:
         fix = "install PostgreSQL's contrib modules"
         facts.findings.append(Finding("error", f"streamed moves fail: {error}", fix))

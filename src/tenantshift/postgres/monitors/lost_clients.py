@@ -44,6 +44,8 @@ def _parse_address(text: str) -> bytes:
 
 
 async def terminate_lost_clients(server: PostgresServer) -> None:
+    if not server.capabilities.is_superuser:
+        return
     pids = {
         (ipaddress.ip_address(host).packed, port): pid
         for host, port, pid in await server.fetch_rows(_TRANSACTIONS_QUERY)

@@ -11,10 +11,12 @@ from tenantshift.protocol.password_hashes import is_hash_of_password
 from tenantshift.protocol.postgres import OWNER_ROLE, SUPERUSER_ROLE, Finding, format_password_key
 from tenantshift.protocol.problems import Problem
 
-_AGENT_VERIFIER_QUERY = "SELECT coalesce(rolpassword, '') FROM pg_authid WHERE rolname = user"
+_AGENT_VERIFIER_QUERY = (
+    "SELECT coalesce(rolpassword, '') FROM tenantshift.authid WHERE rolname = user"
+)
 _OWNER_VERIFIER_QUERY = f"""
-SELECT rolpassword FROM pg_authid r WHERE rolname = '{OWNER_ROLE}' AND rolpassword IS NOT NULL
-    AND (%s OR EXISTS (SELECT FROM pg_database WHERE datdba = r.oid))
+SELECT rolpassword FROM tenantshift.authid r WHERE rolname = '{OWNER_ROLE}'
+    AND rolpassword IS NOT NULL AND (%s OR EXISTS (SELECT FROM pg_database WHERE datdba = r.oid))
 """
 _AGENT_NEXT_STEP = (
     f"store it with `tenantshift role password {SUPERUSER_ROLE}` (for an existing server, in its "

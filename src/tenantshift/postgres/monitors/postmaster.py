@@ -41,6 +41,8 @@ class PostmasterMonitor:
 
     async def check_postmaster(self) -> None:
         """Report a fault after `MIN_SAMPLE_COUNT` consecutive samples, and clear it after one."""
+        if not self._server.capabilities.is_superuser:
+            return
         async with self._server.borrow_session() as session:
             fault = await _read_fault(session)
         self._fault_count = self._fault_count + 1 if fault else 0

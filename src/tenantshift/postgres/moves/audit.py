@@ -22,6 +22,11 @@ SELECT datname, datallowconn, NOT datallowconn AND EXISTS (
     WHERE substring(name FROM '^[0-9]+')::bigint >= 16384)
 FROM pg_database d WHERE datname IN ('template1', 'postgres', current_database())
 """
+# Without files, a closed database cannot be shown to be empty.
+_RESTRICTED_BUILT_IN_QUERY = """
+SELECT datname, datallowconn, NOT datallowconn FROM pg_database
+WHERE datname IN ('template1', 'postgres')
+"""
 _USER_TABLE_QUERY = """
 SELECT oid::regclass::text FROM pg_class c
 WHERE relkind = 'r' AND relpersistence <> 't' AND oid >= 16384
@@ -55,14 +60,18 @@ async def scan_server(
 async def list_unmanaged_data(server: PostgresServer, names: DatabaseNames) -> list[str]:
     """Return the unmanaged databases, and the built-in ones in which a user has created tables."""
     found = await names.list_unmanaged_databases()
-    return found + await list_built_in_data(server, server.open_session)
+    return found + await list_built_in_data(
+        server, server.open_session, server.capabilities.is_superuser
+    )
 
 
 async def list_built_in_data(
-    maintenance: PostgresServer | SqlSession, open_session: Callable[[str], Awaitable[SqlSession]]
+    maintenance: PostgresServer | SqlSession,
+    open_session: Callable[[str], Awaitable[SqlSession]],
+    is_superuser: bool,
 ) -> list[str]:
-    found = []
-    for database, is_open, has_user_files in await maintenance.fetch_rows(_BUILT_IN_QUERY):
+    found, query = [], _BUILT_IN_QUERY if is_superuser else _RESTRICTED_BUILT_IN_QUERY
+    for database, is_open, has_user_files in await maintenance.fetch_rows(query):
         if has_user_files:
             found.append(f"{database} (may have tables, and has ALLOW_CONNECTIONS false)")
         elif is_open:

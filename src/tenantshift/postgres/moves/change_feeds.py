@@ -13,7 +13,9 @@ import msgspec
 from msgspec import Struct
 
 from tenantshift.concurrency.tasks import discard_future
-from tenantshift.postgres.sql.quoting import quote_identifier
+from tenantshift.postgres.fencing.database_access import build_access_change
+from tenantshift.postgres.fencing.write_fence import Fence
+from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.transfer.change_stream import build_plugin_permission
@@ -66,9 +68,6 @@ _DROP_SLOTS = """
 SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
 WHERE database = %s AND NOT temporary
 """
-_SET_ACCESS = """
-UPDATE pg_database SET datallowconn = %s WHERE datname = %s AND datallowconn <> %s RETURNING oid
-"""
 _TAKEN_NAME_QUERY = """
 SELECT slot_name FROM pg_replication_slots
 WHERE slot_name = ANY(%s::name[]) AND database IS DISTINCT FROM %s
@@ -103,6 +102,13 @@ def _check_position(lsn: int, cause: FailureCause) -> None:
         raise RefusedError(message, cause=cause)
 
 
+def _refuse_restricted_role(server: PostgresServer, cause: FailureCause) -> None:
+    """The gateways read `FIRST_EPOCH_SETTING` in the database, so it must be a real setting."""
+    if not server.capabilities.is_superuser:
+        message = f"replication slots move only with a superuser, which the {cause} lacks"
+        raise RefusedError(f"{message}: drop them, and subscribe again afterwards", cause=cause)
+
+
 class FeedExport:
     """The source's side of one move."""
 
@@ -134,6 +140,7 @@ class FeedExport:
         """
         if not (rows := await self._server.fetch_rows(_SLOTS_QUERY, self._database)):
             return False
+        _refuse_restricted_role(self._server, FailureCause.SOURCE)
         move = self._move
         (first_epoch,) = await self._server.fetch_column(_FIRST_EPOCH_QUERY, self._database)
         if first_epoch is None and not all(pid for *_, pid in rows):
@@ -230,6 +237,7 @@ class FeedImport:
             self.close()
             if not slots:
                 return
+            _refuse_restricted_role(self._server, FailureCause.TARGET)
             self._session = await self._open_session()
             self._slots, self._creation = slots, asyncio.create_task(self._create_base_slots(slots))
         creation = self._creation
@@ -289,12 +297,14 @@ class FeedImport:
 
     async def _open_session(self) -> SqlSession:
         """A complete import allows no connections. Its activation renames and opens it."""
-        was_closed = await self._server.fetch_rows(_SET_ACCESS, True, self._database, True)
+        name = quote_literal(self._database)
+        if was_closed := await Fence(self._server, self._database).is_blocked():
+            await self._server.execute(build_access_change(name, is_allowed=True))
         try:
             return await self._server.open_session(self._database)
         finally:
             if was_closed:
-                await self._server.fetch_rows(_SET_ACCESS, False, self._database, False)
+                await self._server.execute(build_access_change(name, is_allowed=False))
 
     async def _create_base_slots(self, slots: tuple[FeedSlot, ...]) -> None:
         server, names = self._server, [slot.name for slot in slots]

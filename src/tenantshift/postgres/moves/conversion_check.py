@@ -62,6 +62,8 @@ class ConversionCheck:
         """Open a sealed server after each start, so that its hook can clone and configure it."""
         async with connect_to_primaries(self._get_connection_parameters()) as primaries:
             session = primaries[0].session
+            if not session.is_superuser:
+                return
             with close_after_timeout(session, INSPECTION_TIMEOUT_SECONDS):
                 gate = await StartGate.load(session)
                 await gate.write_keyword(Audience.REPLICATION)
@@ -93,4 +95,4 @@ class ConversionCheck:
 
             with close_after_timeout(session, INSPECTION_TIMEOUT_SECONDS):
                 found = await self._list_unmanaged_databases(session)
-                return found + await list_built_in_data(session, open_session)
+                return found + await list_built_in_data(session, open_session, session.is_superuser)

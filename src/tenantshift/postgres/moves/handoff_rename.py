@@ -7,8 +7,7 @@ database under any name. So only a later transaction's check of the properties s
 import contextlib
 
 from tenantshift.handoff.state import LedgerState
-from tenantshift.postgres.lifecycle.copies import build_rename_statements
-from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.lifecycle.copies import build_forced_rename, build_rename_statements
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlError
 from tenantshift.postgres.state.names import Rename, build_name_update
@@ -62,7 +61,6 @@ class HandoffRename:
         """The tenant gets its owner back even if another database has taken `new_name`."""
         await self._server.execute(build_ownership_statement(name, is_active=True))
         await self._server.execute(
-            f"UPDATE pg_database SET datname = {quote_literal(new_name)} "
-            f"WHERE datname = {quote_literal(name)}",
+            build_forced_rename(name, new_name, is_allowed=False),
             build_name_update(copy, new_name),
         )

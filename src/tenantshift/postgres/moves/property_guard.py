@@ -18,12 +18,15 @@ SELECT ROW(
     ARRAY(SELECT (provider, label) FROM pg_shseclabel
           WHERE objoid = d.oid AND classoid = d.tableoid ORDER BY provider),
     ARRAY(SELECT (setrole, setconfig) FROM pg_db_role_setting
-          WHERE setdatabase = d.oid ORDER BY setrole))::text
+          WHERE setdatabase = d.oid ORDER BY setrole),
+    ARRAY(SELECT (name, value) FROM tenantshift.stored_settings
+          WHERE database_oid = d.oid ORDER BY name))::text
 FROM pg_database d WHERE datname = {{}}
 """
 _GRANTS_QUERY = "SELECT concat(datacl) FROM pg_database WHERE datname = %s"
 # The rename fails, but first waits for the statements that have locked the database.
-# An uncommitted ALTER DATABASE ... SET keeps no lock on the database, but its row conflicts.
+# An uncommitted ALTER DATABASE ... SET keeps no lock on the database, but its row conflicts with
+# a change of any setting, which is then rolled back.
 _CHECK = """
 DECLARE is_changed bool := false;
 BEGIN
@@ -32,9 +35,10 @@ BEGIN
     EXCEPTION WHEN duplicate_database THEN NULL;
     END;
     BEGIN
-        ALTER DATABASE {identifier} SET tenantshift.handoff = on;
-        ALTER DATABASE {identifier} RESET tenantshift.handoff;
+        ALTER DATABASE {identifier} SET debug_pretty_print = on;
+        RAISE raise_exception;
     EXCEPTION WHEN unique_violation OR internal_error THEN is_changed := true;
+        WHEN raise_exception THEN NULL;
     END;
     IF is_changed OR sha256(textsend(({query}))) <> '\\x{digest}' THEN
         RAISE 'a property of the database changed during the cutover: move the tenant again';
@@ -43,6 +47,7 @@ END
 """
 # Between resolving a name and requesting its lock, a backend uses microseconds of CPU time, and
 # has none of `waits`. The first change of a CPU sample can be earlier time that is credited late.
+# Only a superuser can read CPU times, so another agent waits only for direct statements.
 _AWAIT_EARLIER_STATEMENTS = f"""
 DECLARE started_at timestamptz := clock_timestamp(); earlier text[]; backend record; cpu_ns int8;
     first_ns jsonb := jsonb_build_object(); baseline_ns jsonb := first_ns;
@@ -56,6 +61,7 @@ BEGIN
         FOR backend IN SELECT pid, pid::text AS key, wait_event_type FROM pg_stat_get_activity(NULL)
             WHERE state IN ('active', 'fastpath function call') AND datid IS NOT NULL
                 AND (pid, query_start)::text = ANY(earlier) AND pid <> ALL(passed)
+                AND (current_setting('is_superuser')::bool OR query ~* 'database')
                 AND backend_type NOT IN ('autovacuum worker', 'parallel worker')
                 AND (usesysid, application_name) <> (
                     SELECT usesysid, application_name FROM pg_stat_get_activity(pg_backend_pid()))

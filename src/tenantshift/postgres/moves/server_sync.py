@@ -179,7 +179,7 @@ class ServerSync:
             await self._server.execute("CHECKPOINT")
             (text,) = await self._server.fetch_column("SELECT pg_current_wal_flush_lsn()::text")
             lsn = parse_lsn(text)
-        else:
+        elif self._server.capabilities.is_superuser:
             hosts = [self._host.parameters, *self._host.other_hosts.values()]
             await gather_all(map(_write_back_files, hosts))
         await self._advance_instances(SyncPhase.SYNCED, lsn)

@@ -54,7 +54,7 @@ class SuspectDatabases:
                 await self._server.execute(
                     f"INSERT INTO {SUSPECT_TABLE} SELECT oid FROM pg_database "
                     f"WHERE datname = {quote_literal(name)} ON CONFLICT DO NOTHING",
-                    *([OLD_LEDGER.build_removal(name)] if is_quarantined else []),
+                    *([OLD_LEDGER.build_removal(self._server, name)] if is_quarantined else []),
                 )
                 await fence.set_access(is_allowed=False)
             await fence.terminate_sessions()

@@ -1,6 +1,7 @@
 """Answers the gateways: where a tenant is, how its clients are pooled, and who may log in."""
 
 import asyncio
+import contextlib
 
 from tenantshift.postgres.moves.driver import PostgresDriver
 from tenantshift.postgres.routing.directory import Directory
@@ -15,6 +16,8 @@ from tenantshift.protocol.types import CopyId, CopyRole, Redirect
 MAX_CONCURRENT_LOGINS = 2
 """Each takes one of the agent's connections."""
 MAX_VERIFIER_LENGTH = 2048
+MAX_VERIFIER_AGE_SECONDS = 1.0
+"""Without a superuser, the gateway learns of a new password this late."""
 
 _LOGIN_QUERY = f"""
 SELECT r.oid, left(rolpassword, {MAX_VERIFIER_LENGTH}),
@@ -29,7 +32,7 @@ SELECT r.oid, left(rolpassword, {MAX_VERIFIER_LENGTH}),
         UNION ALL SELECT m::text FROM pg_auth_members m WHERE member = ANY (group_oids)
         ORDER BY 1)::text)), 'hex'),
     to_jsonb(d) @> '{{"dathasloginevt": true}}'
-FROM pg_database d LEFT JOIN pg_authid r ON rolname = %s::name,
+FROM pg_database d LEFT JOIN tenantshift.authid r ON rolname = %s::name,
     LATERAL (WITH RECURSIVE groups(oid) AS (
         SELECT r.oid UNION SELECT roleid FROM groups JOIN pg_auth_members ON member = groups.oid)
         SELECT array_agg(oid) FROM groups) memberships(group_oids)
@@ -81,6 +84,8 @@ class GatewayRequests:
         copy, role = request.copy, request.role
         self._directory.require_active(copy)
         database = self._driver.names.get_name(copy)
+        with contextlib.suppress(UnavailableError):  # The server also checks the password.
+            await self._server.refresh_verifiers([role], MAX_VERIFIER_AGE_SECONDS)
         async with self._login_slots:
             rows = await self._server.fetch_rows(_LOGIN_QUERY, role, database)
         self._directory.require_active(copy)  # Otherwise `database` may name another copy.
@@ -95,8 +100,13 @@ class GatewayRequests:
             self._get_primary(),
             await self.rules.find_rule(login, request.gateway_address),
         )
-        if request.client_address != request.gateway_address and not is_client_admitted(
-            await self.rules.find_rule(login, request.client_address), own_rule
+        has_rules = self._server.capabilities.is_superuser
+        if (
+            has_rules
+            and request.client_address != request.gateway_address
+            and not is_client_admitted(
+                await self.rules.find_rule(login, request.client_address), own_rule
+            )
         ):
             return LoginFacts(primary, pool_mode, LoginRefusal.ADDRESS)
         if not can_log_in or role == LEASE_ROLE:

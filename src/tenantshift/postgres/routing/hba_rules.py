@@ -181,6 +181,8 @@ class LoadedHbaRules:
 
         Call this periodically too, so that the file is read before its next edit.
         """
+        if not self._server.capabilities.is_superuser:
+            return
         if load_time is None:
             (load_time,) = await self._server.fetch_column("SELECT pg_conf_load_time()")
         async with self._lock:

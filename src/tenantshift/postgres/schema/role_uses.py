@@ -10,14 +10,14 @@ WITH RECURSIVE databases AS MATERIALIZED (
     SELECT oid, datname FROM pg_database
     WHERE datname <> ALL(%s::name[]) AND NOT starts_with(datname, '{TEMPLATE_PREFIX}')),
 groups(name, oid) AS (
-    SELECT rolname, oid FROM pg_authid WHERE rolname = ANY(%s::name[])
+    SELECT rolname, oid FROM tenantshift.authid WHERE rolname = ANY(%s::name[])
     UNION SELECT name, roleid FROM pg_auth_members JOIN groups ON member = groups.oid WHERE %s)
 SELECT name, min(datname::text) FROM groups, LATERAL (
     SELECT oid FROM (
         SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END FROM pg_shdepend
         WHERE refclassid = 'pg_authid'::regclass AND refobjid = groups.oid
         UNION ALL SELECT setdatabase FROM pg_db_role_setting WHERE setrole = groups.oid
-        UNION ALL SELECT database_oid FROM tenantshift.logins JOIN pg_authid ON rolname = role_name
+        UNION ALL SELECT database_oid FROM tenantshift.logins JOIN pg_roles ON rolname = role_name
             WHERE role_name = name AND (is_carried OR rolcanlogin)) uses(oid)
     WHERE (oid IN (SELECT oid FROM databases)) IS TRUE LIMIT 1) used
 JOIN databases ON databases.oid = used.oid GROUP BY name

@@ -8,11 +8,16 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tenantshift.postgres.schema.privileges import build_annotation_statements, build_set_clause
+from tenantshift.postgres.schema.role_rights import (
+    find_creation_obstacle,
+    find_missing_administration,
+)
 from tenantshift.postgres.schema.role_uses import find_using_databases, list_inactive_databases
 from tenantshift.postgres.sql.catalog_text import build_restoring_statements
 from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlError
+from tenantshift.postgres.state.role_catalog import IS_UNNAMED_GRANTOR, build_verifier_change
 from tenantshift.protocol.access import Boundary, Reader, RoleConflict
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.postgres import DatabaseRole, RoleKind
@@ -22,10 +27,10 @@ SET_LOCK_TIMEOUT = "SET LOCAL lock_timeout = '200ms'"
 """Any role can leave a change of its password uncommitted, and role changes run one at a time."""
 
 # to_jsonb reads the membership options that PostgreSQL 16 added.
-_ROLES_QUERY = """
+_ROLES_QUERY = f"""
 WITH selected AS (
-    SELECT oid FROM pg_authid WHERE %s OR rolname = ANY(%s::name[])
-    UNION SELECT oid FROM pg_authid WHERE oid < 16384 AND rolname ~ '^pg_')
+    SELECT oid FROM tenantshift.authid WHERE %s OR rolname = ANY(%s::name[])
+    UNION SELECT oid FROM tenantshift.authid WHERE oid < 16384 AND rolname ~ '^pg_')
 SELECT rolname,
     concat_ws(' ',
         CASE WHEN rolsuper THEN 'SUPERUSER' END,
@@ -50,11 +55,11 @@ SELECT rolname,
                         CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
           FROM pg_parameter_acl, aclexplode(paracl) WHERE grantee = r.oid AND NOT rolsuper
           ORDER BY 1),
-    (SELECT coalesce(json_object_agg(provider, label), '{}') FROM pg_shseclabel
+    (SELECT coalesce(json_object_agg(provider, label), '{{}}') FROM pg_shseclabel
      WHERE (classoid, objoid) = (r.tableoid, r.oid)),
     shobj_description(r.oid, 'pg_authid'),
     coalesce(rolvaliduntil, 'infinity')::text,
-    CASE WHEN rolsuper THEN '{SUPERUSER}' ELSE ARRAY(
+    CASE WHEN rolsuper THEN '{{SUPERUSER}}' ELSE ARRAY(
         WITH RECURSIVE groups(oid) AS (
             SELECT r.oid UNION SELECT roleid FROM groups, LATERAL (
                 SELECT roleid FROM pg_auth_members
@@ -66,12 +71,13 @@ SELECT rolname,
                 CASE WHEN g.rolcreaterole THEN 'CREATEROLE' END,
                 CASE WHEN g.rolreplication THEN 'REPLICATION' END,
                 CASE WHEN g.rolbypassrls THEN 'BYPASSRLS' END])
-            FROM pg_authid g WHERE g.oid = groups.oid
+            FROM tenantshift.authid g WHERE g.oid = groups.oid
             UNION ALL SELECT privilege_type FROM pg_parameter_acl, aclexplode(paracl)
             WHERE privilege_type = 'ALTER SYSTEM' AND grantee = groups.oid) rights(name)
         WHERE name IS NOT NULL ORDER BY 1) END,
     (SELECT coalesce(json_agg(json_build_array(
-        pg_get_userbyid(roleid), CASE WHEN grantor = 10 THEN '' ELSE pg_get_userbyid(grantor) END,
+        pg_get_userbyid(roleid),
+        CASE WHEN {IS_UNNAMED_GRANTOR} THEN '' ELSE pg_get_userbyid(grantor) END,
         array_remove(ARRAY[
             CASE WHEN admin_option THEN 'ADMIN' END,
             CASE WHEN coalesce((to_jsonb(m) -> 'inherit_option')::bool, rolinherit)
@@ -79,12 +85,12 @@ SELECT rolname,
             CASE WHEN coalesce((to_jsonb(m) -> 'set_option')::bool, true) THEN 'SET' END], NULL))
         ORDER BY roleid, grantor), '[]')
      FROM pg_auth_members m WHERE member = r.oid AND roleid IN (TABLE selected))
-FROM pg_authid r WHERE oid IN (TABLE selected) AND rolname !~ '^pg_' ORDER BY rolname
+FROM tenantshift.authid r WHERE oid IN (TABLE selected) AND rolname !~ '^pg_' ORDER BY rolname
 """
 
 # The members that can use a role's privileges. OFFSET keeps the planner from reading all roles.
 _MEMBERS_QUERY = f"""
-SELECT member FROM pg_auth_members m JOIN pg_authid r ON r.oid = member
+SELECT member FROM pg_auth_members m JOIN tenantshift.authid r ON r.oid = member
 WHERE roleid = parent.oid
     AND NOT (rolsuper OR rolcreaterole OR starts_with(rolname, '{INTERNAL_ROLE_PREFIX}'))
     AND coalesce(
@@ -109,10 +115,10 @@ users(oid) AS (
     UNION SELECT setrole FROM pg_db_role_setting WHERE setdatabase = (SELECT oid FROM db)
     UNION SELECT member FROM users parent, LATERAL ({_MEMBERS_QUERY}) members),
 readers(oid) AS (
-    SELECT oid FROM pg_authid WHERE rolname IN ('pg_read_all_data', 'pg_write_all_data')
+    SELECT oid FROM tenantshift.authid WHERE rolname IN ('pg_read_all_data', 'pg_write_all_data')
     UNION SELECT member FROM readers parent, LATERAL ({_MEMBERS_QUERY}) members),
 logins AS (
-    SELECT r.oid, is_carried FROM tenantshift.logins JOIN pg_authid r ON rolname = role_name
+    SELECT r.oid, is_carried FROM tenantshift.logins JOIN pg_roles r ON rolname = role_name
     WHERE database_oid = (SELECT oid FROM db)),
 all_clients AS (
     SELECT r.oid, rolcanlogin, is_carried IS NULL OR rolcreaterole OR (
@@ -120,7 +126,7 @@ all_clients AS (
         AS is_server_role
     FROM (SELECT oid FROM logins UNION TABLE readers) candidates
     LEFT JOIN logins USING (oid),
-    LATERAL (SELECT * FROM pg_authid WHERE oid = candidates.oid OFFSET 0) r
+    LATERAL (SELECT * FROM tenantshift.authid WHERE oid = candidates.oid OFFSET 0) r
     WHERE is_carried IS NOT FALSE AND NOT rolsuper
         AND has_database_privilege(r.oid, (SELECT oid FROM db), 'CONNECT')),
 clients AS (
@@ -129,8 +135,8 @@ clients AS (
 carried(oid) AS (
     TABLE users UNION SELECT oid FROM clients WHERE NOT is_server_role
     UNION SELECT roleid FROM carried, LATERAL (
-        SELECT roleid FROM pg_authid m JOIN pg_auth_members ON member = m.oid
-        JOIN pg_authid g ON g.oid = roleid
+        SELECT roleid FROM tenantshift.authid m JOIN pg_auth_members ON member = m.oid
+        JOIN tenantshift.authid g ON g.oid = roleid
         WHERE m.oid = carried.oid AND NOT m.rolcreaterole AND NOT g.rolcanlogin
             AND NOT EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = roleid AND is_disabled)
             AND NOT EXISTS (
@@ -139,12 +145,12 @@ carried(oid) AS (
         OFFSET 0) groups),
 indirect AS (
     SELECT r.oid, kind FROM unnest(%s::name[], %s::text[]) roles(name, kind)
-    JOIN pg_authid r ON rolname = name
+    JOIN tenantshift.authid r ON rolname = name
     WHERE r.oid NOT IN (SELECT oid FROM logins WHERE NOT is_carried)),
 grouped(oid) AS (
     TABLE carried UNION SELECT oid FROM indirect
     UNION SELECT roleid FROM grouped, LATERAL (
-        SELECT roleid FROM pg_authid m JOIN pg_auth_members ON member = m.oid
+        SELECT roleid FROM tenantshift.authid m JOIN pg_auth_members ON member = m.oid
         WHERE m.oid = grouped.oid AND NOT (m.rolcreaterole OR m.rolsuper) OFFSET 0) groups),
 kinds(oid, priority, kind) AS (
     SELECT oid, 1, '{RoleKind.TENANT}' FROM carried
@@ -152,17 +158,19 @@ kinds(oid, priority, kind) AS (
     UNION ALL SELECT oid, 3, kind FROM indirect
     UNION ALL SELECT oid, 4, '{RoleKind.REFERENCED}' FROM grouped
     UNION ALL SELECT member, 5, '{RoleKind.ADMINISTRATOR}' FROM carried, LATERAL (
-        SELECT member FROM pg_auth_members JOIN pg_authid r ON r.oid = member
-        WHERE roleid = carried.oid AND rolcreaterole OFFSET 0) administrators)
+        SELECT member FROM pg_auth_members JOIN tenantshift.authid r ON r.oid = member
+        WHERE roleid = carried.oid AND rolcreaterole AND rolname <> session_user
+        OFFSET 0) administrators)
 SELECT rolname, (array_agg(kind ORDER BY priority))[1], oid IN (TABLE users) AND NOT rolsuper,
     EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = oid AND is_disabled)
-FROM kinds, LATERAL (SELECT rolname, rolsuper FROM pg_authid WHERE oid = kinds.oid OFFSET 0) r
+FROM kinds, LATERAL (
+    SELECT rolname, rolsuper FROM tenantshift.authid WHERE oid = kinds.oid OFFSET 0) r
 WHERE rolname !~ '^pg_' GROUP BY oid, rolname, rolsuper
 """
 
 # OFFSET, BETWEEN and ORDER BY force index probes: pg_shdepend has a row for each large object.
 _UNUSED_GROUPS_QUERY = """
-SELECT rolname FROM pg_authid g WHERE rolname = ANY(%s::name[]) AND NOT EXISTS (
+SELECT rolname FROM tenantshift.authid g WHERE rolname = ANY(%s::name[]) AND NOT EXISTS (
     SELECT FROM (
         SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END
         FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass
@@ -175,11 +183,11 @@ SELECT concat(privilege_type, ' ON PARAMETER ', parname)
 FROM pg_parameter_acl, aclexplode(nullif(paracl, '{}')) WHERE grantee = 0 ORDER BY 1
 """
 _DISABLED_ROLES_QUERY = """
-SELECT rolname FROM tenantshift.roles JOIN pg_authid ON oid = role_oid
+SELECT rolname FROM tenantshift.roles JOIN tenantshift.authid ON oid = role_oid
 WHERE is_disabled AND NOT rolcanlogin AND coalesce(rolname = ANY(%s::name[]), true)
 """
 _ERASED_LOGINS_QUERY = """
-SELECT rolname FROM pg_authid
+SELECT rolname FROM tenantshift.authid
 WHERE rolname = ANY(%s::name[]) AND NOT rolcanlogin AND rolpassword IS NULL
 """
 
@@ -195,6 +203,7 @@ class DatabaseRoles(Struct, frozen=True):
     """
     boundary: Boundary | None = None  # None if only the definitions were read
     readers: dict[str, Reader] = {}  # the source's logins that can use the data
+    source_conflict: RoleConflict | None = None  # why the source's agent cannot carry them
 
 
 class PlannedGrant(NamedTuple):
@@ -278,9 +287,9 @@ async def read_roles_by_name(server: PostgresServer, names: list[str]) -> dict[s
     return {role.name: role for role in await read_roles(server, names)}
 
 
-def refuse_conflict(conflict: RoleConflict | None) -> None:
+def refuse_conflict(conflict: RoleConflict | None, side: str = "target") -> None:
     if conflict:
-        raise RefusedError(f"on the target, {conflict.problem}: {conflict.fix}")
+        raise RefusedError(f"on the {side}, {conflict.problem}: {conflict.fix}")
 
 
 async def list_disabled_roles(server: PostgresServer, names: list[str] | None = None) -> list[str]:
@@ -322,6 +331,7 @@ async def plan_role_changes(
     `vacant_names` get their missing memberships, as if they were new. `revoked_memberships` has
     the groups and members of those that will be revoked first.
     """
+    await server.refresh_verifiers([role.name for role in required if role.kind.is_created], 0)
     existing = await read_roles_by_name(server, [role.name for role in required])
     for name, role in existing.items():
         kept = [item for item in role.memberships if (item[0], name) not in revoked_memberships]
@@ -334,6 +344,9 @@ async def plan_role_changes(
             existing[role.name] = replace(existing[role.name], **fields)
         refuse_conflict(role.find_conflict(existing.get(role.name)))
     missing = {r.name: r for r in required if r.kind.is_created and r.name not in existing}
+    defined = [role for role in required if role.name in missing or role.name in disabled]
+    refuse_conflict(await find_missing_administration(server, required))
+    refuse_conflict(await find_creation_obstacle(server, defined))
     new_groups = {r.name for r in required if r.kind is RoleKind.REFERENCED} & {*disabled}
     new_names = {*missing, *new_groups, *vacant_names}
     used_groups = await _select_used_groups(server, foreign_groups)
@@ -456,12 +469,8 @@ def _list_groups(role: DatabaseRole, options: str) -> list[str]:
 
 
 def build_password_statements(role: DatabaseRole, existing: DatabaseRole | None) -> list[str]:
-    """`ALTER ROLE` would compute the hash of an empty password, with the tenant's iteration count.
-
-    An unchanged expiry time is omitted, because no statement sets `rolvaliduntil` back to NULL.
-    """
-    name, verifier = quote_literal(role.name), quote_literal(role.verifier)
-    statements = [f"UPDATE pg_authid SET rolpassword = {verifier} WHERE rolname = {name}"]
+    """An unchanged expiry time is omitted, because no statement sets it back to NULL."""
+    statements = [build_verifier_change(role.name, role.verifier)]
     if role.valid_until != (existing.valid_until if existing else "infinity"):
         expiry = f"VALID UNTIL {quote_literal(role.valid_until)}"
         statements.append(f"ALTER ROLE {quote_identifier(role.name)} {expiry}")
@@ -484,7 +493,7 @@ def build_disabling_statements(name: str) -> list[str]:
     """`name` must be tracked. An import that needs the role replaces its definition."""
     return [
         f"ALTER ROLE {quote_identifier(name)} NOLOGIN",
-        "UPDATE tenantshift.roles SET is_disabled = true FROM pg_authid "
+        "UPDATE tenantshift.roles SET is_disabled = true FROM tenantshift.authid "
         f"WHERE oid = role_oid AND rolname = {quote_literal(name)}",
     ]
 
@@ -493,7 +502,7 @@ def build_tracking_statement(names: list[str]) -> str:
     """The agent then disables those of `names` that can log in, once no database uses them."""
     array = f"ARRAY[{', '.join(map(quote_literal, names))}]::name[]"
     return (
-        "INSERT INTO tenantshift.roles SELECT oid, false FROM pg_authid "
+        "INSERT INTO tenantshift.roles SELECT oid, false FROM tenantshift.authid "
         f"WHERE rolcanlogin AND rolname = ANY({array}) "
         "ON CONFLICT (role_oid) DO UPDATE SET is_disabled = false"
     )
@@ -502,6 +511,6 @@ def build_tracking_statement(names: list[str]) -> str:
 def build_untracking_statement(name: str) -> str:
     """A NOLOGIN of `name` then counts as the operator's, which no agent undoes."""
     return (
-        "DELETE FROM tenantshift.roles USING pg_authid "
+        "DELETE FROM tenantshift.roles USING tenantshift.authid "
         f"WHERE oid = role_oid AND rolname = {quote_literal(name)}"
     )

@@ -9,11 +9,14 @@ from tenantshift.protocol.errors import RefusedError
 
 MIN_RESTRICTED_VERSION = 16
 """Before it, `CREATEROLE` has other rules, and a membership has no `INHERIT` or `SET` option."""
+RESTRICTED_MAINTENANCE_DATABASE = "postgres"
 
 _RIGHTS_QUERY = """
 SELECT pg_has_role('pg_checkpoint', 'USAGE'), array_remove(ARRAY[
     CASE WHEN NOT rolcreatedb THEN 'ALTER ROLE {role} CREATEDB' END,
     CASE WHEN NOT rolcreaterole THEN 'ALTER ROLE {role} CREATEROLE' END,
+    CASE WHEN NOT rolreplication AND pg_has_role(to_regrole('rds_replication'), 'USAGE') IS NOT true
+        THEN 'ALTER ROLE {role} REPLICATION' END,
     CASE WHEN NOT pg_has_role('pg_monitor', 'USAGE') THEN 'GRANT pg_monitor TO {role}' END,
     CASE WHEN NOT pg_has_role('pg_signal_backend', 'USAGE')
         THEN 'GRANT pg_signal_backend TO {role}' END,
@@ -34,7 +37,7 @@ class ServerCapabilities(NamedTuple):
 SUPERUSER_CAPABILITIES = ServerCapabilities()
 
 
-async def detect_capabilities(session: SqlSession) -> ServerCapabilities:
+async def detect_capabilities(session: SqlSession, host_count: int) -> ServerCapabilities:
     """Raise `RefusedError` with the missing grants, if the role cannot be an agent's."""
     if session.is_superuser:
         return SUPERUSER_CAPABILITIES
@@ -45,6 +48,11 @@ async def detect_capabilities(session: SqlSession) -> ServerCapabilities:
         raise RefusedError(
             f"before PostgreSQL {MIN_RESTRICTED_VERSION}, the agent needs a superuser: "
             f"ALTER ROLE {role} SUPERUSER"
+        )
+    if host_count > 1 or session.info.dbname != RESTRICTED_MAINTENANCE_DATABASE:
+        raise RefusedError(
+            f"role {role} is no superuser: give the connection string only one host, which "
+            f"always leads to the primary, and dbname={RESTRICTED_MAINTENANCE_DATABASE}"
         )
     ((can_checkpoint, fixes),) = await session.fetch_rows(_RIGHTS_QUERY)
     if fixes:

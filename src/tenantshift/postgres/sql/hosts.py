@@ -167,11 +167,11 @@ async def _connect_to_host(
     session = await SqlSession.connect(attempt)
     cleanup.callback(session.close)
     _check_server_support(session)
-    capabilities = await detect_capabilities(session)
     parameters = attempt | {"host": session.info.host, "port": session.info.port}
     system_identifier, timeline = await read_history(session)
     other_hosts = {_format_address(item): item for item in attempts}
     del other_hosts[_format_address(attempt)]
+    capabilities = await detect_capabilities(session, 1 + len(other_hosts))
     return PrimaryHost(session, parameters, system_identifier, timeline, other_hosts, capabilities)
 
 

@@ -6,7 +6,7 @@ import math
 import os
 import re
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from typing import Any
 
 from psycopg.conninfo import make_conninfo
@@ -16,6 +16,7 @@ from tenantshift.postgres.sql.lock_waits import LockWaitMonitor
 from tenantshift.postgres.sql.programs import find_client_program
 from tenantshift.postgres.sql.session import (
     SESSION_OPTIONS,
+    ConnectionFailedError,
     SessionLostError,
     SqlBusyError,
     SqlError,
@@ -44,6 +45,12 @@ SELECT name, CASE WHEN sourcefile LIKE '%/{SYNC_SETTINGS_FILE_NAME}' THEN boot_v
                    WHERE lower(f.name) = lower(s.name) AND applied), boot_val) END
 FROM pg_catalog.pg_settings s WHERE context = 'user'
 """
+_RESTRICTED_DEFAULTS_QUERY = """
+SELECT name,
+    CASE WHEN source IN ('database', 'user', 'database user') THEN boot_val ELSE setting END
+FROM pg_catalog.pg_settings WHERE context = 'user'
+"""
+_LOGIN_TRIGGER_QUERY = "SELECT FROM pg_database WHERE datname = %s AND dathasloginevt"
 _TERMINATION_QUERY = """
 SELECT pid FROM unnest(%s::int[]) pid WHERE pg_terminate_backend(pid)
 """
@@ -54,6 +61,14 @@ _COMPRESSION_QUERY = """
 SELECT method FROM pg_settings, unnest('{zstd,lz4,pglz}'::text[]) WITH ORDINALITY m(method, rank)
 WHERE name = 'wal_compression' AND method = ANY(enumvals) ORDER BY rank LIMIT 1
 """
+
+
+class LoginTriggerError(ConnectionFailedError):
+    """The agent does not connect to a database, because tenant code would get its rights."""
+
+
+async def _keep_verifiers(names: Collection[str], max_age_seconds: float) -> bool:
+    return False
 
 
 class PostgresServer:
@@ -83,6 +98,10 @@ class PostgresServer:
         """The event loop's time of the latest successful `check_generation`."""
         self.has_standbys = False
         self.is_restart_expected: Callable[[], bool] = lambda: False
+        self.refresh_verifiers: Callable[[Collection[str], float], Awaitable[bool]] = (
+            _keep_verifiers
+        )
+        """Call this before reading hashes from `tenantshift.authid`. See `VerifierStore`."""
         self._options = SESSION_OPTIONS
         if capabilities.is_superuser and major_version >= 17:
             # A login event trigger would call a function of the tenant as superuser.
@@ -145,6 +164,7 @@ class PostgresServer:
         self, database: str, encoding: str = "UTF8", **parameters: str
     ) -> SqlSession:
         """Return a session that the caller closes."""
+        await self._refuse_login_trigger(database)
         with contextlib.ExitStack() as cleanup:
             if database != self.maintenance_database and "replication" not in parameters:
                 parameters |= await self._sender_quota.reserve_sender(database, cleanup)
@@ -159,6 +179,16 @@ class PostgresServer:
             session.close()
             raise
         return session
+
+    async def _refuse_login_trigger(self, database: str) -> None:
+        """Only a superuser can suppress it, and it would run with the rights of every tenant."""
+        is_exposed = not self.capabilities.is_superuser and self.major_version >= 17
+        is_tenant = database != self.maintenance_database
+        if is_exposed and is_tenant and await self.fetch_rows(_LOGIN_TRIGGER_QUERY, database):
+            raise LoginTriggerError(
+                f'database "{database}" has a login event trigger, which would run as the agent: '
+                "drop or disable it, and connect to the database once"
+            )
 
     async def _open_pooled_session(self) -> SqlSession:
         session = await self._connect()
@@ -199,7 +229,8 @@ class PostgresServer:
         if now >= self._defaults_expiry_time:
             session = await self._connect(options="", client_encoding="UTF8")
             with contextlib.closing(session):
-                self._default_settings = dict(await session.fetch_rows(_DEFAULTS_QUERY))
+                query = _DEFAULTS_QUERY if session.is_superuser else _RESTRICTED_DEFAULTS_QUERY
+                self._default_settings = dict(await session.fetch_rows(query))
             self._defaults_expiry_time = now + DEFAULTS_MAX_AGE_SECONDS
         return self._default_settings
 

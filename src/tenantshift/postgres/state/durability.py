@@ -13,11 +13,21 @@ SELECT current_setting('synchronous_standby_names'), coalesce(
 """
 
 
+async def _read_settings(primary: PostgresServer | SqlSession) -> tuple[str, str]:
+    """Without a superuser, only a new session shows `synchronous_commit`, so an agent checks it."""
+    rights = primary.capabilities if isinstance(primary, PostgresServer) else primary
+    if rights.is_superuser:
+        return (await primary.fetch_rows(_SETTINGS_QUERY))[0]
+    ((standby_names,),) = await primary.fetch_rows("SHOW synchronous_standby_names")
+    defaults = await primary.read_default_settings() if isinstance(primary, PostgresServer) else {}
+    return standby_names, defaults.get("synchronous_commit", "on")
+
+
 async def find_durability_problem(
     primary: PostgresServer | SqlSession, name: str
 ) -> Problem | None:
     """Check the primary of server `name`, which has standbys."""
-    ((standby_names, commit_level),) = await primary.fetch_rows(_SETTINGS_QUERY)
+    standby_names, commit_level = await _read_settings(primary)
     if not standby_names:
         cause, fix = "synchronous_standby_names is empty", "make a standby synchronous"
     elif commit_level not in FLUSHING_COMMIT_LEVELS:

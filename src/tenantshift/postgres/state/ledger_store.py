@@ -13,6 +13,8 @@ from tenantshift.handoff.state import LedgerState
 from tenantshift.postgres.sql.quoting import quote_bytes, quote_literal
 from tenantshift.postgres.sql.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.sql.session import SqlError, SqlSession
+from tenantshift.postgres.sql.termination import format_is_terminable
+from tenantshift.postgres.sql.wal_positions import parse_lsn
 from tenantshift.postgres.state.migrations import (
     DATABASES_TABLE,
     DEPARTED_TENANTS_TABLE,
@@ -50,6 +52,9 @@ _STANDBYS_QUERY = f"""
 SELECT lsn::text, pid::text, flush_lsn::text, (flush_lsn >= lsn)::text
 FROM pg_stat_get_wal_senders() w, coalesce({{}}, pg_current_wal_flush_lsn()) lsn
 WHERE {STREAMING_STANDBY_CONDITION}
+"""
+_TERMINATE_SENDER = f"""
+SELECT pg_terminate_backend({{pid}})::text WHERE {format_is_terminable("{pid}")}
 """
 
 _decode_record = msgspec.msgpack.Decoder(Record).decode
@@ -167,6 +172,8 @@ class LedgerStore:
         self._session = session
         self._record_count = record_count  # in `tenantshift.log`
         self._session_lock = asyncio.Lock()
+        self._missed_lsns: dict[str, int] = {}
+        """By PID: what a WAL sender lacked when the agent was not allowed to end it."""
         self.ledger = ledger
         self.position = position
 
@@ -249,12 +256,21 @@ class LedgerStore:
         """
         first_seen_times: dict[tuple[str, str], float] = {}
         deadline = asyncio.get_running_loop().time() + MAX_STANDBY_WAIT_SECONDS
-        while lagging := [(pid, lsn) for _, pid, lsn, has_it in rows if has_it != "true"]:
+        while lagging := self._list_awaited_senders(rows):
             now = asyncio.get_running_loop().time()
             for pid, flush_lsn in lagging:
                 stalled_seconds = now - first_seen_times.setdefault((pid, flush_lsn), now)
-                if stalled_seconds > STANDBY_TIMEOUT_SECONDS or now > deadline:
-                    await self._fetch_rows(f"SELECT pg_terminate_backend({pid})")
+                is_late = stalled_seconds > STANDBY_TIMEOUT_SECONDS or now > deadline
+                if is_late and not await self._fetch_rows(_TERMINATE_SENDER.format(pid=pid)):
+                    self._missed_lsns[pid] = parse_lsn(rows[0][0])
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             rows = await self._fetch_rows(_STANDBYS_QUERY.format(quote_literal(rows[0][0])))
-        return len(rows)
+        return sum(has_it == "true" for *_, has_it in rows)
+
+    def _list_awaited_senders(self, rows: Sequence[Sequence[str]]) -> list[tuple[str, str]]:
+        """A sender that cannot be ended counts as disconnected, until it has caught up."""
+        return [
+            (pid, flush_lsn)
+            for _, pid, flush_lsn, has_it in rows
+            if has_it != "true" and parse_lsn(flush_lsn) >= self._missed_lsns.get(pid, 0)
+        ]

@@ -4,6 +4,8 @@ from tenantshift.handoff.state import LedgerState
 from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.state.names import DatabaseEntry, format_original_name
+from tenantshift.postgres.state.own_settings import OWN_SETTINGS_SCHEMA
+from tenantshift.postgres.state.role_catalog import build_role_catalog
 from tenantshift.protocol.types import CopyId
 
 _ORIGIN_COLUMN = "origin text NOT NULL DEFAULT 'null'"
@@ -37,7 +39,9 @@ async def migrate_schema(session: SqlSession, state: LedgerState) -> None:
     await session.execute(
         "UPDATE tenantshift.server SET format_version = 3 WHERE format_version = 2"
     )
-    await session.execute(_FORMER_RELATIONS_TABLE)
+    await session.execute(
+        _FORMER_RELATIONS_TABLE, OWN_SETTINGS_SCHEMA, *build_role_catalog(session.is_superuser)
+    )
     for column in ("recorded_oid oid", _ORIGIN_COLUMN):  # Earlier agents can ignore them.
         if not await session.fetch_value(_HAS_COLUMN_QUERY, column.split()[0]):
             await session.execute(f"ALTER TABLE tenantshift.databases ADD {column}")

@@ -14,6 +14,7 @@ from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.postgres.state.vendor_objects import IS_VENDOR_DATABASE
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError, UnavailableError
 from tenantshift.protocol.postgres import DatabaseOrigin
 from tenantshift.protocol.types import CopyId
@@ -30,6 +31,7 @@ SELECT datname, concat(system_identifier, '/', oid) FROM pg_database, pg_control
 _IS_USER_DATABASE = f"""
 datname <> ALL(ARRAY{list(BUILT_IN_DATABASES)}::name[]) AND datname <> current_database()
 AND NOT (starts_with(datname, '{TEMPLATE_PREFIX}') AND datname ~ '{TEMPLATE_PATTERN}')
+AND NOT {IS_VENDOR_DATABASE}
 """
 _DATABASES_QUERY = f"""
 SELECT datname, tenant, epoch FROM pg_database LEFT JOIN tenantshift.databases ON name = datname

@@ -5,7 +5,8 @@ owns imports and retired copies. Only `datdba` changes, because `ALTER DATABASE 
 merge the grants of both roles. `pg_shdepend` still names the tenant's role, and prevents its DROP.
 """
 
-from tenantshift.postgres.sql.quoting import quote_literal
+from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.sql.server import PostgresServer
 
 _BOOTSTRAP_SUPERUSER_OID = 10
 # A built-in role has no dependency, and therefore remains the owner.
@@ -33,5 +34,23 @@ END_TEMPORARY_OWNERSHIP = _WITHHOLD_OWNERSHIP.format("current_database()")
 
 
 def build_ownership_statement(database: str, is_active: bool) -> str:
+    """Without a superuser, the statement does nothing, and the tenant owns all of its copies."""
     template = _RESTORE_OWNERSHIP if is_active else _WITHHOLD_OWNERSHIP
-    return template.format(quote_literal(database))
+    statement = template.format(quote_literal(database))
+    block = f"BEGIN IF current_setting('is_superuser')::bool THEN {statement}; END IF; END"
+    return f"DO {quote_literal(block)}"
+
+
+def format_membership_grant(role: str) -> str:
+    """Return PL/pgSQL that gives the agent the rights of `role`, an expression of type regrole."""
+    return f"""IF (CASE WHEN NOT current_setting('is_superuser')::bool
+    THEN NOT (pg_has_role({role}, 'USAGE') AND pg_has_role({role}, 'SET')) END) THEN
+    EXECUTE format('GRANT %s TO SESSION_USER WITH INHERIT TRUE, SET TRUE', {role});
+END IF;"""
+
+
+async def provide_owner_membership(server: PostgresServer, owner: str) -> None:
+    """Without a superuser, only the owner's rights can create, close, rename or drop a database."""
+    if not server.capabilities.is_superuser:
+        grant = format_membership_grant(f"{quote_literal(quote_identifier(owner))}::regrole")
+        await server.execute(f"DO {quote_literal(f'BEGIN {grant} END')}")

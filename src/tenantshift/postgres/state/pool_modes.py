@@ -1,15 +1,13 @@
 """Each tenant's pool mode. It is a setting of the database, so moves and backups carry it."""
 
 from tenantshift.concurrency.batching import split_batches
-from tenantshift.postgres.sql.quoting import quote_identifier
 from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.own_settings import build_own_setting, format_own_setting
 from tenantshift.protocol.gateways import END_LOCK_HOLDERS_SETTING, POOL_MODE_SETTING, PoolMode
 
 DATABASES_PER_TRANSACTION = 200
 
-STORED_MODE_EXPRESSION = f"""(
-    SELECT split_part(setting, '=', 2) FROM pg_db_role_setting, unnest(setconfig) setting
-    WHERE (setdatabase, setrole) = (d.oid, 0) AND starts_with(setting, '{POOL_MODE_SETTING}='))"""
+STORED_MODE_EXPRESSION = format_own_setting("d.oid", POOL_MODE_SETTING)
 """The setting of the `pg_database` row `d`, or NULL."""
 _IS_UPGRADED_QUERY = """
 SELECT FROM pg_attribute
@@ -19,10 +17,6 @@ _UNSET_DATABASES_QUERY = f"""
 SELECT DISTINCT datname FROM tenantshift.databases JOIN pg_database d ON datname = name
 WHERE {STORED_MODE_EXPRESSION} IS NULL
 """
-
-
-def _build_assignment(database: str, pool_mode: PoolMode) -> str:
-    return f"ALTER DATABASE {quote_identifier(database)} SET {POOL_MODE_SETTING} = '{pool_mode}'"
 
 
 class PoolModes:
@@ -43,13 +37,12 @@ class PoolModes:
         return self.parse_mode(*await self._server.fetch_column(query, database))
 
     async def store_mode(self, database: str, pool_mode: PoolMode, ends_lock_holders: bool) -> None:
-        change = f"SET {END_LOCK_HOLDERS_SETTING} = 'on'"
-        if not ends_lock_holders:
-            change = f"RESET {END_LOCK_HOLDERS_SETTING}"
         async with self._server.borrow_session() as session:
             await session.commit_durably(
-                _build_assignment(database, pool_mode),
-                f"ALTER DATABASE {quote_identifier(database)} {change}",
+                build_own_setting(database, POOL_MODE_SETTING, pool_mode),
+                build_own_setting(
+                    database, END_LOCK_HOLDERS_SETTING, "on" if ends_lock_holders else None
+                ),
             )
 
     async def store_earlier_default(self) -> None:
@@ -60,7 +53,9 @@ class PoolModes:
         databases = await self._server.fetch_column(_UNSET_DATABASES_QUERY)
         async with self._server.borrow_session() as session:
             for batch in split_batches(databases, DATABASES_PER_TRANSACTION):
-                await session.execute(*(_build_assignment(name, pool_mode) for name in batch))
+                await session.execute(
+                    *(build_own_setting(name, POOL_MODE_SETTING, pool_mode) for name in batch)
+                )
             await session.commit_durably(
                 "ALTER TABLE tenantshift.server ADD IF NOT EXISTS has_pool_modes boolean"
             )

@@ -30,7 +30,10 @@ _SWITCH_QUERY = "SELECT pg_logical_emit_message(false, 'tenantshift', ''), pg_sw
 
 
 class WalArchiveMonitor:
-    """Does nothing on a server with `archive_mode = off`, which only a restart can change."""
+    """Does nothing on a server with `archive_mode = off`, which only a restart can change.
+
+    It also does nothing without a superuser, who alone can complete a segment.
+    """
 
     def __init__(self, name: str, server: PostgresServer, problems: ProblemBoard) -> None:
         self._name = name
@@ -43,7 +46,8 @@ class WalArchiveMonitor:
         self._segments: dict[CopyId, str] = {}  # the last one that each copy needs
 
     async def start(self) -> None:
-        self._is_enabled = await self._server.fetch_column("SHOW archive_mode") != ["off"]
+        is_archived = await self._server.fetch_column("SHOW archive_mode") != ["off"]
+        self._is_enabled = is_archived and self._server.capabilities.is_superuser
 
     async def check_archiver(self) -> str | None:
         """Report a failing archiver. Return the oldest file that waits for it."""

@@ -1,0 +1,53 @@
+"""What `doctor` says about a server whose agent has no superuser."""
+
+from tenantshift.postgres.schema.role_rights import (
+    find_missing_administration,
+    find_unknown_passwords,
+)
+from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.vendor_objects import IS_VENDOR_DATABASE
+from tenantshift.protocol.postgres import DatabaseRole, Finding
+
+_MANUAL = "see docs/postgresql-managed.md"
+_LIMITS = [
+    Finding(
+        "warning",
+        "without a superuser, these checks cannot run: free disk space, orphaned files, WAL "
+        "archiving, pg_hba.conf rules for clients' addresses, unknown passwords of other logins, "
+        "dictionary files, lost clients and a suspended postmaster. File counts are estimates",
+        f"set --byte-budget, and restrict access to the gateways; {_MANUAL}",
+    ),
+    Finding(
+        "warning",
+        "tenantshift assumes that a failover to a standby that it cannot see keeps every "
+        "acknowledged commit, and stops the earlier primary. Direct clients are admitted before an "
+        "agent has checked the server",
+        f"confirm that with the vendor, and connect through the gateways; {_MANUAL}",
+    ),
+]
+_VENDOR_DATABASES_QUERY = f"SELECT datname FROM pg_database WHERE {IS_VENDOR_DATABASE} ORDER BY 1"
+_HIDDEN_DEFAULTS_QUERY = """
+SELECT DISTINCT split_part(item, '=', 1) FROM pg_db_role_setting, unnest(setconfig) item
+WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+    AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+    AND (setrole, setdatabase) <> (0, 0) AND item !~ '^tenantshift[.]' ORDER BY 1
+"""
+
+
+async def check_restricted_role(server: PostgresServer, roles: list[DatabaseRole]) -> list[Finding]:
+    """`roles` are those that moves from this server carry."""
+    if server.capabilities.is_superuser:
+        return []
+    conflicts = [
+        await find_missing_administration(server, roles),
+        *await find_unknown_passwords(server, roles),
+    ]
+    findings = [*(Finding("error", *conflict) for conflict in conflicts if conflict), *_LIMITS]
+    if names := await server.fetch_column(_HIDDEN_DEFAULTS_QUERY):
+        problem = f"the agent cannot see the server's values of {', '.join(names)}"
+        fix = "reset those settings of its role and of its database"
+        findings.append(Finding("warning", problem, fix))
+    if names := await server.fetch_column(_VENDOR_DATABASES_QUERY):
+        problem = f"the vendor's databases are ignored: {', '.join(names)}"
+        findings.append(Finding("warning", problem, "keep no data in them"))
+    return findings

@@ -1,0 +1,76 @@
+"""Adoption, creation, deletion, `doctor` and `audit` without a superuser."""
+
+import json
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.managed.tenants import PASSWORD, adopt_tenant, create_database
+from tests.postgres.support.connections import (
+    connect_to_server,
+    connect_to_tenant,
+    fetch_value,
+    get_primary_instance,
+    list_databases,
+)
+from tests.postgres.support.managed_servers import grant_role_administration
+
+
+def test_adopted_tenant_is_served_and_released(cluster):
+    tenant = adopt_tenant(cluster)
+    cluster.run_json("tenant", "pool-mode", tenant, "session")
+    assert cluster.get_tenants()[tenant]["pool_mode"] == "session"
+    with connect_to_tenant(cluster, tenant, password=PASSWORD) as connection:
+        assert fetch_value(connection, "SELECT body FROM note") == "first"
+    cluster.assert_converged()
+    assert cluster.run_json("status")["problems"] == []
+
+    cluster.run_json("tenant", "release", tenant)
+    cluster.run_json("tenant", "adopt", "--server=db-0", tenant)
+    cluster.run_json("tenant", "delete", tenant, "--yes")
+    wait_until(lambda: tenant not in list_databases(cluster, "db-0"), "the database is dropped")
+
+
+def test_adoption_names_the_missing_grant(cluster):
+    name = create_database(cluster, is_administered=False)
+    refused = cluster.run_command("tenant", "adopt", "--server=db-0", name)
+    assert refused.returncode == 1
+    assert f'GRANT "{name}" TO "tenantshift" WITH ADMIN TRUE' in refused.stdout + refused.stderr
+
+    with connect_to_server(cluster, "db-0") as connection:
+        grant_role_administration(connection, name)
+    cluster.run_json("tenant", "adopt", "--server=db-0", name)
+    cluster.run_json("tenant", "delete", name, "--yes")
+
+
+def test_vendor_database_is_not_adopted(cluster):
+    result = cluster.run_command("tenant", "adopt", "--server=db-0", "provider_admin")
+    assert result.returncode != 0
+    assert not any("provider" in name for name in cluster.get_tenants())
+
+
+def test_estimated_file_count_is_close_to_the_directory(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=400, size_bytes=4_000_000)
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        connection.execute("VACUUM")
+        oid = fetch_value(connection, "SELECT oid FROM pg_database WHERE datname = %s", tenant)
+    pgdata = get_primary_instance(cluster, "db-0").external.pgdata
+    actual_count = len([*(pgdata / "base" / str(oid)).iterdir()])
+    assert actual_count > 450
+
+    def is_close():
+        return actual_count <= cluster.get_tenants()[tenant]["file_count"] <= 1.1 * actual_count
+
+    wait_until(is_close, f"the estimate is close to {actual_count=}")
+
+
+def test_doctor_lists_what_it_cannot_check(cluster):
+    name = create_database(cluster, "db-1")
+    result = cluster.run_command("doctor", "--json")
+    problems = [item["problem"] for item in json.loads(result.stdout) if item["server"] == "db-1"]
+    for expected in (
+        "these checks cannot run: free disk space",
+        "a standby that it cannot see keeps every acknowledged commit",
+        "the vendor's databases are ignored: provider_admin",
+        f'does not know the current password of role "{name}"',
+    ):
+        assert any(expected in problem for problem in problems), problems
+    assert not any("permission denied" in problem for problem in problems), problems
