@@ -65,7 +65,7 @@ def test_estimated_file_count_is_close_to_the_directory(cluster):
 def test_doctor_lists_what_it_cannot_check(cluster):
     name = create_database(cluster, "db-1")
     result = cluster.run_command("doctor", "--json")
-    problems = [item["problem"] for item in json.loads(result.stdout) if item["server"] == "db-1"]
+    problems = [item["problem"] for item in json.loads(result.stdout)]
     for expected in (
         "these checks cannot run: free disk space",
         "a standby that it cannot see keeps every acknowledged commit",

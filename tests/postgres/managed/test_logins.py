@@ -79,6 +79,7 @@ def test_changed_password_ends_at_once_and_the_hook_supplies_the_next(cluster, s
 
 
 def test_gateway_does_not_admit_the_agents_role(cluster):
-    url = cluster.get_tenants()[adopt_tenant(cluster)]["connection_url"]
+    tenant = adopt_tenant(cluster)
+    url = cluster.get_tenants()[tenant]["connection_url"]
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
         psycopg.connect(url, user="tenantshift", password="agent")

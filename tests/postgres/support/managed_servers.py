@@ -4,7 +4,6 @@ The tests keep the superuser `postgres`, so `connect_to_server` works as on any 
 """
 
 import contextlib
-import os
 from pathlib import Path
 
 from psycopg import sql
@@ -14,8 +13,6 @@ from tests.postgres.support.asynchronous_servers import AdoptedInstance
 from tests.postgres.support.connections import create_postgres_cluster
 from tests.postgres.support.endpoint import Endpoint
 from tests.postgres.support.external_server import run_external_server
-
-os.environ["TENANTSHIFT_TEST_RESTRICTED_ROLE"] = "1"
 
 AGENT_ROLE, AGENT_PASSWORD = "tenantshift", "agent"
 DEFAULT_VERSION = 17
@@ -43,6 +40,7 @@ def configure_restricted_role(primary):
     with primary.connect() as connection:
         for statement in script.split(";\n"):
             connection.execute(statement)
+        connection.execute("ALTER DATABASE postgres SET tenantshift.test_restricted = on")
 
 
 def grant_role_administration(connection, *roles):
@@ -90,6 +88,7 @@ def run_managed_cluster(create_cluster, versions, standby_count=0, servers=(), *
             peers = cleanup.enter_context(run_managed_server(name, major_version, standby_count))
             cluster.adopted_instances |= {peer.name: peer for peer in peers}
             options = [f"--connection-string={format_agent_url(peers[0].endpoint.address)}"]
+            options += ["--byte-budget=100GB"]
             options += ["--durability=asynchronous"] * (standby_count > 0)
             cluster.run_json("server", "add", name, *options)
         yield cluster

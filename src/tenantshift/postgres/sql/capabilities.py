@@ -1,6 +1,5 @@
 """What the agent's role may do on a server. A managed service gives nobody a superuser."""
 
-import os
 from typing import NamedTuple
 
 from tenantshift.postgres.sql.quoting import quote_identifier
@@ -42,7 +41,7 @@ async def detect_capabilities(session: SqlSession, host_count: int) -> ServerCap
     if session.is_superuser:
         return SUPERUSER_CAPABILITIES
     role, database = map(quote_identifier, (session.info.user, session.info.dbname))
-    if not os.environ.get("TENANTSHIFT_TEST_RESTRICTED_ROLE"):
+    if not await session.fetch_value("SELECT current_setting('tenantshift.test_restricted', true)"):
         raise RefusedError(f"the agent needs a superuser: ALTER ROLE {role} SUPERUSER")
     if session.major_version < MIN_RESTRICTED_VERSION:
         raise RefusedError(
