@@ -155,7 +155,8 @@ class AgentElection:
                 await mark_lost_commits(session)
             was_served = assignment.incarnation > 1 or assignment.configuration.primary is not None
             self.has_lost_ledger |= stored is None and was_served
-            await session.execute(LEAVE_FORK_SEGMENT)
+            if session.is_superuser:
+                await session.execute(LEAVE_FORK_SEGMENT)
             await check.admit_standbys()
             generation = takeover.choose_generation(
                 max(stored_generation, last_position.generation), assignment, host.timeline
