@@ -97,7 +97,9 @@ class PostgresMeasurement:
                 traffic.keep_sending(),
                 sample_waits(conninfos, options.wait_sample_seconds) as waits,
             ):
-                time.sleep(WARM_UP_SECONDS + options.control_seconds + options.idle_seconds)
+                time.sleep(WARM_UP_SECONDS)
+                forecasts = {"before": self._fetch_forecast(options.rebuilt_servers)}
+                time.sleep(options.control_seconds + options.idle_seconds)
                 print_progress(f"rebuilding {len(options.rebuilt_servers)} servers")
                 started_at = time.time()
                 moves = sorted(self._rebuild_servers(traffic), key=lambda move: move.started_at)
@@ -107,6 +109,7 @@ class PostgresMeasurement:
                     checkpoints = list(executor.map(self._finish_server, options.servers))
                 finished_at = time.time()
                 idle_pause_ms = self._observe_idle_fleet()
+                forecasts["after"] = self._fetch_forecast(sorted({move.target for move in moves}))
         print_progress(f"checking the run, which took {finished_at - started_at:.1f} s")
         first_placements = {tenant.name: tenant.server for tenant in tenants}
         placements = first_placements | {move.tenant: move.target for move in moves}
@@ -137,8 +140,19 @@ class PostgresMeasurement:
             idle_pause_ms=idle_pause_ms,
             control_seconds=options.control_seconds,
             silent_span=silent_span,
+            forecast_seconds={key: value for key, value in forecasts.items() if value},
             drained_servers=options.rebuilt_servers if options.drain else [],
         )
+
+    def _fetch_forecast(self, servers: list[str]) -> float | None:
+        """Older commits have none."""
+        if self._peer or self._options.drain:
+            return None
+        plan = self._cluster.run_json(*self._list_rebuild_arguments(*servers), "--dry-run")
+        return plan.get("duration_seconds")
+
+    def _list_rebuild_arguments(self, *servers: str) -> list[str]:
+        return ["rebuild", *servers, "--hook=upgrade", *self._options.rebuild_option]
 
     def _observe_silent_fleet(self) -> Span | None:
         """The first half of the wait lets the work that follows the adoption end."""
@@ -193,7 +207,7 @@ class PostgresMeasurement:
         return make_conninfo(base, user=tenant.owner, password=databases.OWNER_PASSWORD)
 
     def _convert_servers(self, *servers: str) -> None:
-        self._cluster.run_json("rebuild", *servers, "--hook=upgrade", *self._options.rebuild_option)
+        self._cluster.run_json(*self._list_rebuild_arguments(*servers))
         for summary in self._admin.list_items("/v1/operations", include_finished="true"):
             view = self._admin.send_request("GET", f"/v1/operations/{summary['id']}")
             for server in view["server_timelines"].keys() & set(servers):

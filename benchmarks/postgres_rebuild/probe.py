@@ -13,7 +13,7 @@ import psycopg
 from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.guards import SECONDS_BEFORE_CUTOVER, summarize_durations
 from tenantshift.verification.pause_probe import SECONDS_AFTER_CUTOVER
-from tenantshift.verification.polling import retry_while_unavailable
+from tenantshift.verification.polling import retry_while_unavailable, wait_until
 
 WRITE_INTERVAL_SECONDS = 0.005
 MIN_POLL_INTERVAL_SECONDS = 0.1
@@ -102,12 +102,17 @@ class PauseProbes:
         window_start = cutover_due_at - SECONDS_BEFORE_CUTOVER
         self.pause_seconds[move_id] = max(end - due for due, end in writes if end >= window_start)
 
+    def _try_login(self, tenant: str) -> psycopg.Connection | None:
+        with contextlib.suppress(psycopg.OperationalError):
+            conninfo = self._get_conninfo(tenant)
+            return psycopg.connect(conninfo, autocommit=True, prepare_threshold=None)
+        return None
+
     def _send_writes(self, tenant: str) -> Iterator[tuple[float, tuple]]:
         """Yields each acknowledged batch's first due time and server. It reconnects as needed."""
         due_at = time.time()
         while True:
-            conninfo = self._get_conninfo(tenant)
-            with psycopg.connect(conninfo, autocommit=True, prepare_threshold=None) as connection:
+            with wait_until(lambda: self._try_login(tenant), f"{tenant} logs in") as connection:
                 while not connection.closed:
                     time.sleep(max(0, due_at - time.time()))
                     due_count = 1 + int(max(0, time.time() - due_at) / WRITE_INTERVAL_SECONDS)

@@ -43,6 +43,10 @@ def format_report(result: Result) -> str:
         f"the command returned after {result.returned_at - result.started_at:.1f} s",
         *breakdown.format_idle_cost(result),
         breakdown.format_steal(result),
+        *(
+            f"forecast {time} the run: {value:.0f} s ({value / result.duration_seconds - 1:+.0%})"
+            for time, value in result.forecast_seconds.items()
+        ),
         breakdown.format_rates(result),
         breakdown.format_move_cost(result),
         *format_guards(result),

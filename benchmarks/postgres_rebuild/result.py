@@ -66,6 +66,8 @@ class Result(Plan, kw_only=True):
     silent_span: Span | None = None
     """The tenants had routes, but no client."""
     drained_servers: list[str] = []
+    forecast_seconds: dict[str, float] = {}
+    """From `rebuild --dry-run`, `before` the run, and `after` it for the servers that it filled."""
 
     @property
     def duration_seconds(self) -> float:
