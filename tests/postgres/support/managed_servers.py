@@ -26,6 +26,9 @@ host all all 127.0.0.1/32 scram-sha-256
 class ManagedInstance(AdoptedInstance):
     endpoint = None
 
+    def find_process(self):
+        return self.list_process_tree()[0]
+
     def promote_standby(self):
         standby = super().promote_standby()
         self.endpoint.target_port = standby.port
@@ -54,7 +57,7 @@ def format_agent_url(address):
 
 
 @contextlib.contextmanager
-def run_managed_server(name, major_version=DEFAULT_VERSION, standby_count=0):
+def run_managed_server(name, major_version=DEFAULT_VERSION, standby_count=0, is_synchronous=False):
     """Yields the instances, the primary first. Their `endpoint` leads to the primary."""
     with contextlib.ExitStack() as cleanup:
         primary, *standbys = cleanup.enter_context(
@@ -64,6 +67,8 @@ def run_managed_server(name, major_version=DEFAULT_VERSION, standby_count=0):
         for standby in standbys:
             (standby.pgdata / "pg_hba.conf").write_text(_HBA_RULES)
             standby.reload()
+        for external in [*standbys, primary] * is_synchronous:
+            external.change_setting("synchronous_standby_names", "*")
         endpoint = cleanup.enter_context(contextlib.closing(Endpoint(primary.port)))
         instances = []
         for index, external in enumerate([primary, *standbys]):
@@ -74,10 +79,12 @@ def run_managed_server(name, major_version=DEFAULT_VERSION, standby_count=0):
 
 
 @contextlib.contextmanager
-def run_managed_cluster(create_cluster, versions, standby_count=0, servers=(), **fleet_overrides):
+def run_managed_cluster(
+    create_cluster, versions, standby_count=0, servers=(), is_synchronous=False, **fleet_overrides
+):
     """Yields a cluster with the launched `servers`, and a managed one for each of `versions`.
 
-    `versions` has the major version for each server's name. Standbys are asynchronous.
+    `versions` has the major version for each server's name.
     """
     fleet_overrides = {"app_server_count": 0, "servers": list(servers), **fleet_overrides}
     with contextlib.ExitStack() as cleanup:
@@ -85,10 +92,12 @@ def run_managed_cluster(create_cluster, versions, standby_count=0, servers=(), *
         if not servers:  # `connect_to_server` reads it.
             store_password(cluster.state_directory, "postgres", "unused")
         for name, major_version in versions.items():
-            peers = cleanup.enter_context(run_managed_server(name, major_version, standby_count))
+            peers = cleanup.enter_context(
+                run_managed_server(name, major_version, standby_count, is_synchronous)
+            )
             cluster.adopted_instances |= {peer.name: peer for peer in peers}
             options = [f"--connection-string={format_agent_url(peers[0].endpoint.address)}"]
-            options += ["--byte-budget=100GB"]
-            options += ["--durability=asynchronous"] * (standby_count > 0)
+            options += [f"--byte-budget={100 << 30}"]
+            options += ["--durability=asynchronous"] * (standby_count > 0 and not is_synchronous)
             cluster.run_json("server", "add", name, *options)
         yield cluster

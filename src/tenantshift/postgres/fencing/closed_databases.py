@@ -131,7 +131,7 @@ class DatabaseClosure(NamedTuple):
                 build_access_change(
                     f"{names} WHERE standby IS NOT NULL AND NOT datallowconn", is_allowed=True
                 ),
-                build_login_block_removal(f"{names} WHERE standby IS NULL"),
+                build_login_block_removal(f"{names} WHERE standby IS NULL", session.is_superuser),
                 f"DROP TABLE {table}",
                 *[f"DROP SCHEMA {_RESTRICTED_SCHEMA}"] * (not session.is_superuser),
             )

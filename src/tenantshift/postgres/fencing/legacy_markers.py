@@ -31,12 +31,10 @@ SELECT FROM pg_ls_dir('pg_stat_tmp', true, false) name WHERE starts_with(name, '
 """
 
 
-def build_login_block_removal(names: str) -> str:
+def build_login_block_removal(names: str, is_superuser: bool) -> str:
     """Return statements for the databases in the SQL list `names`. They lock only blocked rows."""
     databases = f"SELECT oid FROM pg_database WHERE datname IN ({names})"
-    statements = _REMOVE_LOGIN_BLOCK.format(databases=databases)
-    block = f"BEGIN IF current_setting('is_superuser')::bool THEN {statements}; END IF; END"
-    return f"DO {quote_literal(block)}"
+    return _REMOVE_LOGIN_BLOCK.format(databases=databases) if is_superuser else "SELECT"
 
 
 async def remove_replication_blocks(instance: SqlSession) -> None:

@@ -235,7 +235,11 @@ class Fence:
             await self.remove_login_block()
 
     async def remove_login_block(self) -> None:
-        await self._server.execute(build_login_block_removal(self._literals["database"]))
+        await self._server.execute(self._build_login_block_removal())
+
+    def _build_login_block_removal(self) -> str:
+        is_superuser = self._server.capabilities.is_superuser
+        return build_login_block_removal(self._literals["database"], is_superuser)
 
     async def set_access(self, is_allowed: bool) -> None:
         """A crash may lose this change, but it also ends the generation that relies on it.
@@ -246,7 +250,7 @@ class Fence:
             with session.preempt_blockers():
                 await session.execute(
                     self._build_access_statements(is_allowed),
-                    build_login_block_removal(self._literals["database"]),
+                    self._build_login_block_removal(),
                 )
 
     def _build_access_statements(self, is_allowed: bool) -> str:

@@ -461,7 +461,6 @@ class PostgresDriver:
     async def _provide_outgoing_move(self, move: MoveParameters) -> OutgoingMove:
         if move.target_copy in self._freezes.revoked_imports:
             raise RefusedError(f"the source restarted, and revoked copy {move.target_copy}")
-        await install_plpgsql(self.server)
         await self._get_fence(move).check_open()
         return self._outgoing.setdefault(
             move.target_copy, OutgoingMove(self._outgoing_context, move)
