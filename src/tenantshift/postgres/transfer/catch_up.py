@@ -18,7 +18,7 @@ from tenantshift.protocol.types import MoveParameters, Strategy
 SHORT_ROUND_SECONDS = 0.05
 MIN_ROUND_SPEEDUP = 1.25
 """Catching up ends when a round is short, or is not this much faster than the one before it."""
-MAX_NEGLIGIBLE_ROW_COUNT = 200
+MAX_NEGLIGIBLE_ROW_COUNT = 1000
 """Catching up also ends after a round with at most this many rows, which has only fixed costs."""
 MAX_IDLE_SECONDS = 5.0
 """The freeze directly follows a second round this recent, if as few rows are expected by then."""

@@ -35,6 +35,7 @@ from tenantshift.postgres.transfer.messages import (
 )
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.rounds import RoundCopier
+from tenantshift.postgres.transfer.row_versions import MAX_SCANNED_BYTES
 from tenantshift.postgres.transfer.schema_export import SchemaExport
 from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.postgres.transfer.work_gate import WorkGate
@@ -56,8 +57,6 @@ WATCHDOG_INTERVAL_SECONDS = 0.5
 MAX_SLOT_WAIT_SECONDS = 8.0
 SLOT_WAIT_BYTES_PER_SECOND = 100 << 20
 """A large tenant waits longer for its slot, because it costs more to begin without one."""
-MAX_SCANNED_BYTES = 128 << 20
-"""Scanning a smaller tenant in each round takes less time than one DROP DATABASE."""
 
 _WATCHDOG_QUERY = f"""
 WITH own AS (
@@ -284,8 +283,9 @@ class Export:
         return msgspec.json.decode(results[subject], type=ImportStatus)
 
     async def _close_import(self) -> None:
+        rounds, stamp_key = self._rounds, self._schema.stamp_key
         await self._sender.add_step(
-            CloseImport("the database", self._rounds.statistics_xid, self._schema.stamp_key)
+            CloseImport("the database", rounds.statistics_xid, stamp_key, rounds.version_digests)
         )
         await self._sender.verify_results()
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import secrets
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
@@ -68,6 +69,7 @@ _SESSION_SETUP = (
     "SET deadlock_timeout = '20ms'",  # Then a statement cancels an autovacuum that blocks it.
 )
 _OID_QUERY = "SELECT oid::int8 FROM pg_database WHERE datname = %s"
+_CLOSED_VERSION_QUERY = "SELECT xmin::text FROM pg_database WHERE datname = %s AND NOT datallowconn"
 # A backend does not notice its closed connection while it runs a statement.
 _STOP_CREATION_QUERY = f"""
 SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_get_activity(NULL)
@@ -105,6 +107,8 @@ class _ImportCheckpoint(Struct, frozen=True):
     function_resets: list[str] = []  # reverse the `upgrade_statements` that alter functions
     statistics_xid: str = ""  # from `CloseImport`
     stamp_key: str = ""  # the same
+    version_digests: bytes = b""  # the same
+    closure_key: str = ""  # from `_read_closure_key`, when it was closed
     undo_statements: list[str] | None = None  # reverse any adjustments; None for a closed import
 
 
@@ -165,15 +169,24 @@ class ImportDatabase:
             is_closed = checkpoint.undo_statements is None
             self.state = ImportState.CLOSED if is_closed else ImportState.INTERRUPTED
             stamp_key = checkpoint.stamp_key if is_closed and not checkpoint.is_unverified else ""
+            is_intact = stamp_key and checkpoint.closure_key == await self._read_closure_key()
+            digests = checkpoint.version_digests if is_intact else b""
+            self._checkpoint = replace(checkpoint, version_digests=b"")
             return ImportStatus(
-                self.state, checkpoint.statistics_xid, version, stamp_key, is_restricted
+                self.state, checkpoint.statistics_xid, version, stamp_key, is_restricted, digests
             )
         return ImportStatus(self.state, "", version, "", is_restricted)
+
+    async def _read_closure_key(self) -> str:
+        """Return a value that changes with a restart, and when the database accepts connections."""
+        versions = await self._server.fetch_column(_CLOSED_VERSION_QUERY, self.name)
+        return f"{self._server.generation} {versions[0]}" if versions else secrets.token_hex()
 
     async def begin_import(self, step: BeginImport) -> None:
         """Open an earlier transfer's database, or else a copy of the predicted template."""
         context, roles = self._context, step.roles.roles
-        context.pacer.start_probing()
+        if self.state is not ImportState.CLOSED:
+            context.pacer.start_probing()
         await context.extend_reservation(self._copy, step.footprint)
         await check_preloaded_libraries(self._server, step.properties.collect_settings(roles))
         self._defaults = await check_environment(self._server, step.environment)
@@ -351,7 +364,11 @@ class ImportDatabase:
         """Call between two rounds. The next transfer then has nothing to undo."""
         assert self._checkpoint is not None
         self._checkpoint = replace(
-            self._checkpoint, statistics_xid=step.statistics_xid, stamp_key=step.stamp_key
+            self._checkpoint,
+            statistics_xid=step.statistics_xid,
+            stamp_key=step.stamp_key,
+            version_digests=step.version_digests,
+            closure_key=await self._read_closure_key(),
         )
         await self._store_checkpoint(is_closed=True)
         self.close_sessions()

@@ -38,6 +38,9 @@ from tenantshift.protocol.types import CopyId
 
 MAX_IMPORT_WAIT_SECONDS = 20.0
 IMPORT_POLL_INTERVAL_SECONDS = 0.05
+MAX_UNPACED_BYTES = 16 << 20
+"""Of the tables that a catch-up scans. A loaded byte counts `LOAD_COST_FACTOR` times."""
+LOAD_COST_FACTOR = 16
 _CAUSES_BY_SQLSTATE_CLASS = {
     "22": FailureCause.TENANT,  # data exception
     "23": FailureCause.TENANT,  # integrity constraint violation
@@ -65,10 +68,6 @@ def _explain_errors(subject: str) -> Iterator[None]:
         raise RefusedError(f"the target cannot store {subject}: {error}", cause=cause) from None
 
 
-def _is_parallel(step: messages.Step) -> bool:
-    return getattr(step, "is_parallel", False)
-
-
 class Import:
     """Commits are asynchronous. The ledger's `ImportPrepared` record flushes them.
 
@@ -90,6 +89,7 @@ class Import:
         self._parallel = ParallelSteps([], None)
         self._pipeline: StepPipeline | None = None
         self._partial_data = b""
+        self._catch_up_bytes = 0
         self._early_steps: list[messages.Step] | None = []  # None once the schema is confirmed
         self._has_early_error = False
         self._unvacuumed_names: list[str] = []
@@ -140,7 +140,7 @@ class Import:
         results: list[str | None] = []
         try:
             await self._mark_partial(steps)
-            for is_parallel, adjacent in itertools.groupby(steps, _is_parallel):
+            for is_parallel, adjacent in itertools.groupby(steps, self._choose_parallel):
                 if is_parallel and self._early_steps is not None:
                     self._early_steps += await self._try_early_steps(list(adjacent))
                 elif is_parallel:
@@ -151,6 +151,18 @@ class Import:
         except RefusedError as error:
             return await self._database.handle_failure(error)
         return [result for result in results if result is not None]
+
+    def _choose_parallel(self, step: messages.Step) -> bool:
+        """A short catch-up runs in one session, where it waits for no pacer and no cutover."""
+        if not (isinstance(step, messages.TableStep) and getattr(step, "is_parallel", False)):
+            return False
+        if self._database.state is not messages.ImportState.CLOSED:
+            return True
+        if isinstance(step, messages.LoadRows):
+            self._catch_up_bytes += len(step.data) * LOAD_COST_FACTOR
+        else:
+            self._catch_up_bytes += step.table.size.size_bytes
+        return self._catch_up_bytes > MAX_UNPACED_BYTES
 
     async def _mark_partial(self, steps: list[messages.Step]) -> None:
         """A prepared import keeps its role if the source unfreezes and sends further rounds."""

@@ -35,6 +35,7 @@ class ImportStatus(Struct, frozen=True):
     major_version: int  # of the target
     stamp_key: str = ""  # from `CloseImport`, unless another transfer has followed it
     is_restricted: bool = False  # whether the target's agent is no superuser
+    version_digests: bytes = b""  # from `CloseImport`, unless anything can have changed the import
 
 
 class BaseStep(Struct, frozen=True, tag=True):
@@ -55,6 +56,7 @@ class CloseImport(BaseStep, frozen=True):
 
     statistics_xid: str  # The target has the statistics of all earlier transactions of the source.
     stamp_key: str  # identifies the source's schema that the import has
+    version_digests: bytes = b""  # from `RelationVersions`, if the transfer had a single round
 
 
 class BeginImport(BaseStep, frozen=True):

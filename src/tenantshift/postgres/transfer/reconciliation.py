@@ -5,7 +5,7 @@ rows that the source lacks, and names those that it lacks itself. Each repair is
 """
 
 import secrets
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from contextlib import closing
 from functools import partial
 
@@ -29,6 +29,7 @@ from tenantshift.postgres.transfer.row_hashes import (
     decode_mask,
     locate_rows,
 )
+from tenantshift.postgres.transfer.row_versions import MAX_UNTRACKED_BYTES
 from tenantshift.postgres.transfer.rows import RowCopier, build_locator_condition, describe_table
 from tenantshift.postgres.transfer.sender import BATCH_BYTES, StepSender
 from tenantshift.postgres.transfer.server_hashes import build_hash_scan
@@ -54,9 +55,20 @@ class TableReconciler:
         self._sender = sender
         self._rows = rows
 
-    async def reconcile_tables(self, tables: Sequence[SqlTable]) -> set[str]:
-        """Return the names of the tables that were copied whole. Their sizes must be current."""
-        different, filled_names = await self._find_different_tables(tables)
+    async def reconcile_tables(
+        self, tables: Sequence[SqlTable], changed_names: Set[str] = frozenset()
+    ) -> set[str]:
+        """Return the names of the tables that were copied whole. Their sizes must be current.
+
+        The tables in `changed_names` count as different without a comparison of their digests.
+        """
+        unknown = [table for table in tables if table.name not in changed_names]
+        different, filled_names = await self._find_different_tables(unknown)
+        for table in tables:
+            if table.name in changed_names and table.name not in self._reader.stale_names:
+                different.append(table)
+                if table.size.size_bytes > MAX_UNTRACKED_BYTES:
+                    filled_names.add(table.name)
         compared = [
             t
             for t in different
@@ -77,6 +89,8 @@ class TableReconciler:
         self, tables: Sequence[SqlTable]
     ) -> tuple[list[SqlTable], set[str]]:
         """Return the tables that differ, and the `target_name` of all with a target page."""
+        if not tables:
+            return [], set()
         await self._sender.add_step(ListFilledTables(_LIST_SUBJECT, [t.name for t in tables]))
         self._sender.expect_result(_LIST_SUBJECT, None)
         flags = (await self._sender.verify_results())[_LIST_SUBJECT]
@@ -86,7 +100,7 @@ class TableReconciler:
         digests = await self._rows.hash_on_both_servers(hashed)
         for name in digests:
             self._sender.expect_result(name, None)
-        results = await self._sender.verify_results()
+        results = await self._sender.verify_results() if digests else {}
         different_names = {name for name, digest in digests.items() if results[name] != str(digest)}
         different_names |= {t.target_name for t in tables if t.size.page_count} - digests.keys()
         # The round that follows the schema change compares these.

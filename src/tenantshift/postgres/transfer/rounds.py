@@ -7,7 +7,7 @@ with a new version. The last round runs under the freeze.
 
 import asyncio
 import contextlib
-from collections.abc import Collection, Set
+from collections.abc import Collection, Mapping, Set
 from typing import NamedTuple
 
 import structlog
@@ -18,6 +18,7 @@ from tenantshift.postgres.schema.settings import OwnerSettings
 from tenantshift.postgres.schema.stamp import SchemaChangedError
 from tenantshift.postgres.schema.table_shapes import TableShape, compare_shapes, read_table_shapes
 from tenantshift.postgres.schema.tables import (
+    ALL_ROWS,
     VERSIONS_HASH_QUERY,
     SqlTable,
     find_tables_newer_than_snapshot,
@@ -47,12 +48,17 @@ from tenantshift.postgres.transfer.reconciliation import TableReconciler
 from tenantshift.postgres.transfer.restricted.large_objects import LargeObjectCopier
 from tenantshift.postgres.transfer.row_checks import SNAPSHOT_XMIN_QUERY, RowChecks
 from tenantshift.postgres.transfer.row_samples import has_equal_sample
-from tenantshift.postgres.transfer.row_versions import MAX_UNTRACKED_BYTES, RowVersionScanner
+from tenantshift.postgres.transfer.row_versions import (
+    MAX_SCANNED_BYTES,
+    MAX_UNTRACKED_BYTES,
+    RowVersionScanner,
+)
 from tenantshift.postgres.transfer.rows import RowCopier
 from tenantshift.postgres.transfer.schema_export import SchemaExport
 from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.postgres.transfer.sequences import SequenceCopier
 from tenantshift.postgres.transfer.server_hashes import is_large_table
+from tenantshift.postgres.transfer.staged_versions import RelationVersions
 from tenantshift.postgres.transfer.statistics import send_statistics
 from tenantshift.postgres.transfer.text_check import TextCheck
 from tenantshift.postgres.upgrades.comparison import UpgradePlan
@@ -112,7 +118,8 @@ class RoundCopier:
         self._patched_tables: set[str] = set()  # changed row by row since their last full digest
         self._round_started_at = self.last_round_seconds = 0.0
         self.statistics_xid = ""
-        """For `CloseImport`."""
+        self.version_digests = b""
+        """Both are for `CloseImport`."""
         self.recopied_keyless_tables: list[str] = []
         """The tables that the last round copied in full for lack of a key."""
 
@@ -145,18 +152,28 @@ class RoundCopier:
         self._schema.start_copy(
             await self._begin_schema_round(), footprint, original_name, status.stamp_key
         )
-        catalogs = await self._read_catalogs(is_only_round and state is ImportState.NEW)
+        digests = status.version_digests if await self._schema.is_staged() else b""
+        # Without shapes, a schema change has all tables compared, which is short if they are small.
+        has_shapes = not (is_only_round or (digests and footprint.size_bytes <= MAX_SCANNED_BYTES))
+        catalogs = await self._read_catalogs(is_only_round and state is ImportState.NEW, has_shapes)
+        if digests:
+            catalogs = catalogs._replace(type_assignment=None)
         self._accept_catalogs(catalogs)
         if self.stream and self.stream.is_started:
             self.stream.read_ahead(self._tables)
         tables = filled = await self._measure_tables(self._tables)
+        versions, idle_hashes = None, dict[str, bytes]()
         if state is ImportState.NEW:
             await self._rows.fill_tables(tables)
         else:
-            names = await self._reconciler.reconcile_tables(tables)
+            if digests:
+                versions = await self._read_versions(tables)
+                names, idle_hashes = await self._reconcile_changed_tables(tables, versions, digests)
+            else:
+                names = await self._reconciler.reconcile_tables(tables)
+                await self._sequences.request_target_states()
             await self._rebuild_indexes(catalogs.index_check.list_unproven_tables())
             await self._rebuild_indexes(catalogs.index_check.list_tables(), needs_patch=True)
-            await self._sequences.request_target_states()
             if state is ImportState.CLOSED:
                 oids = await find_analyzed_tables(self._session, status.statistics_xid)
                 filled = [table for table in tables if table.name in names or table.oid in oids]
@@ -164,19 +181,57 @@ class RoundCopier:
         await self._complete_tables(catalogs, filled)
         await self._sender.flush()
         if is_only_round:
-            await self._finish_first_round([])
+            versions = versions or await self._read_versions(tables)
+            await self._sequences.send_changes(versions.sequence_values)
+            await self._finish_round()
+            self.version_digests = versions.encode_digests(self._reader.stale_names)
             return
         self._row_checks.add_check(catalogs.index_check)
         await self._row_checks.check_whole_tables()
         is_streaming = self.stream and self.stream.is_started
         scanned = [t for t in tables if not (is_streaming and t.is_streamed)]
-        _, plan = await gather_pair(self._finish_first_round(scanned), self._plan_upgrade())
+        finishing = self._finish_first_round(scanned, idle_hashes, versions)
+        _, plan = await gather_pair(finishing, self._plan_upgrade())
         await self._check_upgrade(plan)
 
-    async def _finish_first_round(self, scanned: list[SqlTable]) -> None:
-        await self._scanner.record_tables(scanned)
-        states = await self._reader.evaluate_queries(self._sequences.state_queries)
-        await self._sequences.send_changes(states)
+    async def _read_versions(self, tables: list[SqlTable]) -> RelationVersions:
+        queries = self._sequences.state_queries
+        return await RelationVersions.read(self._reader, tables, self._versions, queries)
+
+    async def _reconcile_changed_tables(
+        self, tables: list[SqlTable], versions: RelationVersions, staged_digests: bytes
+    ) -> tuple[set[str], dict[str, bytes]]:
+        """Return the tables that need their statistics again, and the hashes of unchanged ones."""
+        row_hashes, changed_names, states = versions.compare_digests(staged_digests)
+        self._sequences.assume_target_states(states)
+        names = self._add_routed_siblings(self._tables.keys() - row_hashes.keys())
+        for table in (table for table in tables if table.name not in names):
+            await self._reader.refuse_values(table, ALL_ROWS)
+        replaced_names = await self._reconciler.reconcile_tables(
+            [table for table in tables if table.name in names],
+            self._add_routed_siblings(changed_names),
+        )
+        logger.info(
+            "unchanged_tables_skipped",
+            database=self._session.info.dbname,
+            compared_tables=sorted(names)[:MAX_LOGGED_COUNT],
+        )
+        large_names = {t.name for t in tables if t.size.size_bytes > MAX_UNTRACKED_BYTES}
+        return replaced_names & large_names, row_hashes
+
+    async def _finish_first_round(
+        self,
+        scanned: list[SqlTable],
+        idle_hashes: Mapping[str, bytes],
+        versions: RelationVersions | None,
+    ) -> None:
+        if versions:
+            await self._sequences.send_changes(versions.sequence_values)
+            await self._sender.flush()
+        await self._scanner.record_tables(scanned, idle_hashes)
+        if not versions:
+            states = await self._reader.evaluate_queries(self._sequences.state_queries)
+            await self._sequences.send_changes(states)
         await self._finish_round()
 
     async def copy_changes(self) -> None:
@@ -299,7 +354,7 @@ class RoundCopier:
             try:
                 await self._reader.reset_session()
                 step = await self._schema.describe_change(await self._begin_schema_round())
-                catalogs = await self._read_catalogs(is_first_copy=False)
+                catalogs = await self._read_catalogs(is_first_copy=False, has_shapes=True)
                 await self._schema.accept_change()
                 return step, catalogs
             except (SchemaChangedError, SqlError):
@@ -323,7 +378,7 @@ class RoundCopier:
             if self.stream and self.stream.is_started:
                 self.stream.discard_snapshot()
 
-    async def _read_catalogs(self, is_first_copy: bool) -> _Catalogs:
+    async def _read_catalogs(self, is_first_copy: bool, has_shapes: bool) -> _Catalogs:
         """Read the catalogs before the rows, because later DDL changes what PostgreSQL prints.
 
         `is_first_copy` says that the round neither follows nor precedes another one.
@@ -336,11 +391,10 @@ class RoundCopier:
             tables |= LARGE_OBJECT_TABLES
         await self._sequences.read_initial_states()
         index_check = IndexCheck(session, self._reader, self._settings)
-        shapes = {}
+        self._versions = await read_table_versions(session)
+        shapes = await read_table_shapes(session) if has_shapes else {}
         if not is_first_copy:
             await index_check.read_indexes()
-            self._versions = await read_table_versions(session)
-            shapes = await read_table_shapes(session)
         assignment = (
             None if self._is_target_restricted else await build_type_oid_assignment(session)
         )

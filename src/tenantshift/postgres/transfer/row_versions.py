@@ -16,8 +16,13 @@ from tenantshift.postgres.transfer.row_queries import build_key_literals
 
 PAGES_PER_BUCKET = 2
 BUCKETS_PER_QUERY = 1024
+MAX_SCANNED_BYTES = 128 << 20
+"""Scanning a smaller tenant in each round takes less time than one DROP DATABASE."""
 MAX_UNTRACKED_BYTES = 64 << 10
 """The rows of a smaller table are not recorded. After any change it is copied again."""
+MAX_UNTRACKED_IDLE_BYTES = 1 << 20
+"""The same for a table that has not changed since it was staged, until its first change."""
+NO_ROWS_HASH = bytes(8)
 
 _VERSIONS_HASH = "int8send(coalesce(bit_xor(hashtidextended(t.ctid, int8in(xidout(t.xmin)))), 0))"
 _SIZES_KEY = "pg_catalog.pg_class"
@@ -25,6 +30,10 @@ _SIZES_QUERY = """SELECT string_agg(int8send(coalesce(pg_relation_size(id), 0)),
     FROM unnest('{{{}}}'::oid[]) WITH ORDINALITY relations(id, index)"""
 _IS_IN_BUCKET = f"""t.ctid >= pg_catalog.format('(%s,0)', bucket.index * {PAGES_PER_BUCKET})::tid
     AND t.ctid < pg_catalog.format('(%s,0)', (bucket.index + 1) * {PAGES_PER_BUCKET})::tid"""
+
+
+def build_versions_hash(table: SqlTable, source: str) -> str:
+    return f"SELECT {_VERSIONS_HASH} FROM {source} t WHERE {table.row_filter}"
 
 
 def _find_changed_buckets(previous_hashes: bytes, hashes: bytes) -> list[int]:
@@ -62,10 +71,13 @@ class RowVersionScanner:
     def close(self) -> None:
         self._spool.close()
 
-    async def record_tables(self, tables: Sequence[SqlTable]) -> None:
+    async def record_tables(
+        self, tables: Sequence[SqlTable], idle_hashes: Mapping[str, bytes] = {}
+    ) -> None:
         """Make the session's snapshot the one that `collect_changes` compares `tables` with.
 
-        Their sizes must be current.
+        Their sizes must be current. `idle_hashes` has the results of `build_versions_hash` for
+        the tables that are unlikely to change.
         """
         new_names = {table.name for table in tables} - self._hashes.keys()
         self._unchanged_tables.difference_update(table.name for table in tables)
@@ -75,10 +87,15 @@ class RowVersionScanner:
             if table.name in self._tracked_tables:
                 self._tracked_tables.remove(table.name)
                 self._spool.execute("DELETE FROM buckets WHERE name = ?", (table.name,))
-            if table.size.size_bytes > MAX_UNTRACKED_BYTES:
+            is_idle = table.name in idle_hashes
+            max_bytes = MAX_UNTRACKED_IDLE_BYTES if is_idle else MAX_UNTRACKED_BYTES
+            if table.size.size_bytes > max_bytes:
                 self._tracked_tables.add(table.name)
-        self._hashes |= {table.name: bytes(8) for table in tables}
-        self._hashes |= await self.hash_versions([t for t in tables if t.size.page_count])
+        known_names = idle_hashes.keys() - self._tracked_tables
+        self._hashes |= {table.name: idle_hashes.get(table.name, NO_ROWS_HASH) for table in tables}
+        self._hashes |= await self.hash_versions(
+            [table for table in tables if table.size.page_count and table.name not in known_names]
+        )
         for table in tables:
             if table.name in self._tracked_tables:
                 buckets = _find_changed_buckets(b"", self._hashes[table.name])
@@ -143,10 +160,6 @@ class RowVersionScanner:
     def _store_bucket(self, table: SqlTable, bucket: int, entries: bytes) -> None:
         self._spool.execute("REPLACE INTO buckets VALUES (?, ?, ?)", (table.name, bucket, entries))
 
-    def _build_scan(self, table: SqlTable, aggregate: str) -> str:
-        source = self._reader.get_source(table.name)
-        return f"SELECT {aggregate} FROM {source} t WHERE {table.row_filter}"
-
     async def hash_versions(
         self, tables: Sequence[SqlTable], *others: QueryGroup
     ) -> dict[str, bytes]:
@@ -163,7 +176,7 @@ class RowVersionScanner:
         return hashes | {t.name: sizes[8 * i : 8 * i + 8] for i, t in enumerate(empty_tables)}
 
     def _build_hash(self, table: SqlTable) -> str:
-        query = self._build_scan(table, _VERSIONS_HASH)
+        query = build_versions_hash(table, self._reader.get_source(table.name))
         if table.name not in self._tracked_tables or table.name in self._unchanged_tables:
             return query
         size = f"pg_relation_size({table.oid}::regclass)"
@@ -179,7 +192,10 @@ class RowVersionScanner:
         """Yield the entries of each bucket: `CTID XMIN KEY` for each row, separated by NUL."""
         key = build_key_literals(table) if table.key else "''"
         entry = f"textsend(pg_catalog.concat_ws(' ', t.ctid, t.xmin, {key}))"
-        scan = self._build_scan(table, rf"string_agg({entry}, '\x00'::bytea)")
+        scan = (
+            rf"SELECT string_agg({entry}, '\x00'::bytea) "
+            f"FROM {self._reader.get_source(table.name)} t WHERE {table.row_filter}"
+        )
         for start in range(0, len(buckets), BUCKETS_PER_QUERY):
             indexes = ",".join(map(str, buckets[start : start + BUCKETS_PER_QUERY]))
             query = (

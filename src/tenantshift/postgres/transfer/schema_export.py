@@ -83,6 +83,10 @@ class SchemaExport:
         assert self._analysis is not None
         return self._analysis.stamp_key
 
+    async def is_staged(self) -> bool:
+        """Return whether the target has had this schema since a transfer of this generation."""
+        return (await self._analyzing).stamp_key == self._staged_key
+
     def start_copy(
         self, snapshot: str, footprint: Footprint, original_name: str | None, staged_key: str
     ) -> None:

@@ -47,6 +47,10 @@ class SequenceCopier:
             {name: _build_state_query(source) for name, source in sources.items()}, "text"
         )
 
+    def assume_target_states(self, states: Mapping[str, str]) -> None:
+        """Have the next `send_changes` send each sequence that is not in `states`, or differs."""
+        self._target_states = {name: states.get(name) for name in self._target_states}
+
     async def request_target_states(self) -> None:
         """Have the next `send_changes` compare with the target's states, instead of initial ones.
 

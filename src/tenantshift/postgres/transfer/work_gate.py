@@ -6,7 +6,7 @@ See journal/design/postgres-rebuild.md.
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.types import CopyId
@@ -15,6 +15,8 @@ MAX_COUNTED_SECONDS = 3.0
 """Longer work no longer counts, so that a large or stalled copy does not block the other moves."""
 MAX_CUTOVER_SECONDS = 1.0
 """A longer cutover waits for something else than this server."""
+MAX_CUTOVER_COUNT = 2
+"""A cutover mostly waits for round trips and commits, so a second one hardly prolongs it."""
 RECONNECTION_SECONDS = 0.1
 """After a cutover's end on this server, its clients still wait for their new connections."""
 
@@ -22,7 +24,7 @@ RECONNECTION_SECONDS = 0.1
 class WorkGate:
     """`get_limit` returns how many blocks of `admit_work` may run at once.
 
-    Cutovers run one at a time, and take precedence over work that has not started.
+    Cutovers take precedence over work that has not started.
     """
 
     def __init__(self, get_limit: Callable[[], float]) -> None:
@@ -31,18 +33,17 @@ class WorkGate:
         self._work_queue, self._cutover_queue = asyncio.Lock(), asyncio.Lock()
         self._work_wakeup, self._cutover_wakeup = Wakeup(), Wakeup()
         self._expiry_times: dict[object, float] = {}  # of the running work
-        self._cutover: CopyId | None = None
-        self._cutover_ends_at = self._work_resumes_at = 0.0
+        self._cutover_expiry_times: dict[CopyId, float] = {}
+        self._work_resumes_at = 0.0
         self._waiting_cutover_count = 0
 
     @property
     def running_count(self) -> int:
         return len(self._expiry_times)
 
-    def _list_remaining_seconds(self) -> list[float]:
-        """Return how much longer each counted block counts."""
+    def _list_remaining_seconds(self, expiry_times: Iterable[float]) -> list[float]:
         now = self._get_time()
-        return [time - now for time in self._expiry_times.values() if time > now]
+        return [time - now for time in expiry_times if time > now]
 
     def _notify_waiters(self) -> None:
         self._work_wakeup.notify()
@@ -52,11 +53,12 @@ class WorkGate:
     async def admit_work(self) -> AsyncIterator[None]:
         async with self._work_queue:
             while True:
-                remaining = self._list_remaining_seconds()
+                remaining = self._list_remaining_seconds(self._expiry_times.values())
+                resumption_times = self._work_resumes_at, *self._cutover_expiry_times.values()
                 if self._waiting_cutover_count:
                     await self._work_wakeup.wait()
-                elif (seconds := self._work_resumes_at - self._get_time()) > 0:
-                    await self._work_wakeup.wait(seconds)
+                elif delays := self._list_remaining_seconds(resumption_times):
+                    await self._work_wakeup.wait(max(delays))
                 elif len(remaining) >= self._get_limit():
                     await self._work_wakeup.wait(min(remaining))
                 else:
@@ -70,16 +72,19 @@ class WorkGate:
             self._notify_waiters()
 
     async def begin_cutover(self, copy: CopyId) -> None:
-        """Return once no work and no other cutover runs. None starts until `end_cutover`."""
+        """Return once no work runs, and few other cutovers. No work starts until `end_cutover`."""
         self.end_cutover(copy)
         self._waiting_cutover_count += 1
         try:
             async with self._cutover_queue:
                 while True:
-                    other_seconds = self._cutover_ends_at - self._get_time()
-                    if (seconds := max([other_seconds, *self._list_remaining_seconds()])) <= 0:
+                    delays = self._list_remaining_seconds(self._expiry_times.values())
+                    others = self._list_remaining_seconds(self._cutover_expiry_times.values())
+                    if len(others) >= MAX_CUTOVER_COUNT:
+                        delays.append(min(others))
+                    if not delays:
                         break
-                    await self._cutover_wakeup.wait(seconds)
+                    await self._cutover_wakeup.wait(max(delays))
                 self.renew_cutover(copy)
         finally:
             self._waiting_cutover_count -= 1
@@ -87,11 +92,11 @@ class WorkGate:
 
     def renew_cutover(self, copy: CopyId) -> None:
         """Start the `MAX_CUTOVER_SECONDS` of `copy` again, without waiting."""
-        self._cutover = copy
-        self._cutover_ends_at = self._work_resumes_at = self._get_time() + MAX_CUTOVER_SECONDS
+        now, times = self._get_time(), self._cutover_expiry_times
+        self._cutover_expiry_times = {other: time for other, time in times.items() if time > now}
+        self._cutover_expiry_times[copy] = now + MAX_CUTOVER_SECONDS
 
     def end_cutover(self, copy: CopyId) -> None:
-        if copy == self._cutover:
-            self._cutover, self._cutover_ends_at = None, 0.0
+        if self._cutover_expiry_times.pop(copy, None) is not None:
             self._work_resumes_at = self._get_time() + RECONNECTION_SECONDS
             self._notify_waiters()
