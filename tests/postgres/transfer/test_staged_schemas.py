@@ -45,6 +45,7 @@ def test_catch_up_sends_no_unchanged_schema(create_cluster):
         cluster.suspend_operation_at("orchestrator.before_staging_sync", "drain", "db-0") as drain,
         connect_to_server(cluster, "db-1") as target,
     ):
+        target.execute("SET default_transaction_read_only = off")
         target.execute("DELETE FROM tenantshift.import_schemas")  # A dump would store it again.
     drain.assert_ends_in("succeeded")
 
