@@ -133,8 +133,8 @@ async def run_rollback_schedule(fleet):
     checker, injector = fleet.checker, FaultInjector(fleet, loses_disks=False)
     confirm_redundancy = StandinDriver.confirm_redundancy
 
-    async def record_confirmation(driver, copy):
-        await confirm_redundancy(driver, copy)
+    async def record_confirmation(driver, copy, source_standby_count):
+        await confirm_redundancy(driver, copy, source_standby_count)
         checker.confirmations.append((driver._parts.server, copy, fleet.loop.time()))
 
     activities = [

@@ -92,7 +92,9 @@ class CopyLifecycle:
         await self._primary.driver.confirm_primary()
         status = self._primary.get_copy_status(request.copy)
         if request.check_redundancy and status.role in records.ACTIVATED_ROLES:
-            await self._primary.driver.confirm_redundancy(request.copy)
+            await self._primary.driver.confirm_redundancy(
+                request.copy, request.source_standby_count
+            )
         return status
 
     async def wait_for_deletion(self, copy: CopyId, wait_seconds: float) -> CopyStatus:

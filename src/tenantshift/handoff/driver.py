@@ -54,10 +54,11 @@ class Driver(Protocol):
     async def confirm_primary(self) -> None:
         """Return once `ledger` is known to include every record committed before this call."""
 
-    async def confirm_redundancy(self, copy: CopyId) -> None:
+    async def confirm_redundancy(self, copy: CopyId, source_standby_count: int | None) -> None:
         """Return once `copy` and the ledger are stored at the server's required redundancy.
 
         That covers everything committed before this call. Otherwise raise `UnavailableError`.
+        A driver may accept less, if the copy that `copy` replaces has no more live standbys.
         """
 
     def get_usage(self) -> Footprint:

@@ -270,7 +270,7 @@ class AgentPrimary:
                 raise
 
     async def confirm_standbys(self, request: postgres.ConfirmStandbys) -> None:
-        await self.driver.standbys.confirm_redundancy()
+        await self.driver.standbys.confirm_redundancy(request.source_standby_count)
 
     async def apply_assignment(self, assignment: ServerAssignment) -> None:
         if assignment.catalog:

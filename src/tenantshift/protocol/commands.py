@@ -204,6 +204,7 @@ class ConfirmCopy(ServerRequest[CopyStatus], frozen=True):
 
     copy: CopyId
     check_redundancy: bool
+    source_standby_count: int | None = None  # live, of the copy that would be deleted
 
 
 class FenceCopy(Command[CopyStatus], frozen=True):

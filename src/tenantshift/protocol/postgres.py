@@ -329,6 +329,8 @@ class ServerFacts(Struct, frozen=True):
 class ConfirmStandbys(ServerRequest[None], frozen=True):
     """Source to target, before a cutover. `MoveWaitingError` if the target lacks a standby."""
 
+    source_standby_count: int | None = None  # that stream from the source
+
 
 class GetServerFacts(ServerRequest[ServerFacts], frozen=True):
     pass

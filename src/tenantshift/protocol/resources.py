@@ -7,6 +7,32 @@ from msgspec import Struct
 from tenantshift.protocol.errors import BudgetExceededError, FailureCause
 
 
+class StandbyState(Struct, frozen=True):
+    """A PostgreSQL server's standbys. See journal/design/moves-on-a-quorum.md."""
+
+    live_count: int
+    required_count: int
+    has_quorum: bool = False
+    """The live standbys confirm each commit synchronously, and no operator has set the count."""
+
+    @property
+    def is_degraded(self) -> bool:
+        return self.live_count < self.required_count
+
+    def can_replace(self, source_count: int | None) -> bool:
+        """Whether a copy here may replace one with `source_count` live standbys, if known."""
+        if not self.is_degraded:
+            return True
+        return self.has_quorum and source_count is not None and self.live_count >= source_count
+
+    def describe_shortfall(self, server: str, source_count: int | None = None) -> str:
+        has_more = self.has_quorum and source_count is not None
+        return (
+            f"{server} has {self.live_count} streaming PostgreSQL standbys, "
+            f"but standby_count={self.required_count}"
+        ) + (f", and the tenant's source has {source_count}" if has_more else "")
+
+
 class ServerResources(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A limit of None is unknown or unlimited."""
 
@@ -15,6 +41,11 @@ class ServerResources(Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_disk_exhausted: bool = False  # running imports must end
     max_moves: int | None = None  # inbound plus outbound, by free connections
     max_streams: int | None = None  # outbound, by replication slots and WAL senders
+    standbys: StandbyState | None = None  # only from a leading PostgreSQL agent
+
+    @property
+    def live_standby_count(self) -> int | None:
+        return self.standbys.live_count if self.standbys else None
 
     def check_disk_space(self, requested_bytes: int) -> None:
         """Raise `BudgetExceededError` unless `requested_bytes` more can be stored."""
@@ -47,6 +78,7 @@ class ConnectionUsage(Struct, frozen=True, kw_only=True):
 def combine_resources(members: Iterable[ServerResources]) -> ServerResources:
     """Return the resources of a server, each of whose `members` stores every import."""
     members = list(members)
+    standbys = [member.standbys for member in members if member.standbys]
 
     def find_minimum(field: str) -> int | None:
         values = (getattr(member, field) for member in members)
@@ -58,4 +90,5 @@ def combine_resources(members: Iterable[ServerResources]) -> ServerResources:
         is_disk_exhausted=any(member.is_disk_exhausted for member in members),
         max_moves=find_minimum("max_moves"),
         max_streams=find_minimum("max_streams"),
+        standbys=standbys[0] if len(standbys) == 1 else None,  # Otherwise one report is outdated.
     )

@@ -136,7 +136,7 @@ class StandinDriver:
     async def confirm_primary(self) -> None:
         await self._parts.log.confirm_read()
 
-    async def confirm_redundancy(self, copy: CopyId) -> None:
+    async def confirm_redundancy(self, copy: CopyId, source_standby_count: int | None) -> None:
         await self._parts.members.confirm_intact_copy(copy)
 
     def get_usage(self) -> Footprint:

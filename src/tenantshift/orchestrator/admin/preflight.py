@@ -101,7 +101,7 @@ async def list_server_blockers(
 
 
 def _blocks_operation(problem: Problem, server: ServerRecord, drained: Sequence[str]) -> bool:
-    """Of the problems that stop imports, only a missing standby also stops a source's cutovers."""
+    """Of the problems that stop imports, only a missing quorum also stops a source's cutovers."""
     if server.name not in drained:
         return True
     return problem.kind == STANDBY_MISSING and not server.limits.allow_degraded_evacuation

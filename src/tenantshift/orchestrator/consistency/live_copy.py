@@ -31,18 +31,22 @@ async def revoke_import(
     return await core.commands.send(RevokeImport(move.target_copy, **recipient), timeout_seconds)
 
 
-async def confirm_live_copy(core: OrchestratorCore, tenant: str, placement: Placement) -> bool:
+async def confirm_live_copy(
+    core: OrchestratorCore, tenant: str, placement: Placement, source: str | None = None
+) -> bool:
     """Return whether the copy of `placement` makes the tenant's earlier copies dispensable.
 
     Its server must answer now that the copy is activated, and stored at the required redundancy.
     False means that the server lacks the copy. A lower redundancy raises `UnavailableError`.
     A copy that is retired again counts, because this rule protects it in turn.
+    If server `source` has the only earlier copy in question, its own redundancy can suffice.
     """
     if placement.server is None:  # The tenant was deleted.
         core.fleet.check_catalog_complete()
         return True
     recipient = get_recipient(core.fleet.get_server(placement.server))
-    request = ConfirmCopy(CopyId(tenant, placement.epoch), True, **recipient)
+    count = core.fleet.get_resources(source).live_standby_count if source else None
+    request = ConfirmCopy(CopyId(tenant, placement.epoch), True, count, **recipient)
     return (await core.commands.send(request)).role in ACTIVATED_ROLES
 
 

@@ -126,9 +126,15 @@ class FleetView:
         return [server.name for server in servers[:WITNESS_COUNT]]
 
     def is_healthy(self, server: ServerRecord) -> bool:
-        """Whether the server is available, with all of its members ready and in sync."""
+        """Whether the server is available, with all of its members ready and in sync.
+
+        An agent stores no data, so one that sends no heartbeat is not required.
+        """
         ready = self.heartbeats.get_ready_heartbeats(server).keys() & server.configuration.in_sync
-        return self.is_available(server) and ready == set(server.members)
+        required = set(server.members)
+        if DRIVERS[server.driver].agent_count:
+            required &= {item.member for item in self.heartbeats.get_recent_heartbeats(server.name)}
+        return self.is_available(server) and ready == required
 
     def accepts_tenants(self, server: ServerRecord) -> bool:
         is_open = server.state is ServerState.ACTIVE and not server.needs_unseal

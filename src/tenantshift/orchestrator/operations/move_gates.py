@@ -96,6 +96,14 @@ class MoveGates:
                 f"{move.tenant} is on major_version={source_version}",
             )
 
+    def check_standbys(self, move: PlannedMove) -> None:
+        """Raise `AdmissionError` if the cutover would wait for an absent standby of the target."""
+        standbys = self._fleet.get_resources(move.target).standbys
+        source_count = self._fleet.get_resources(move.source).live_standby_count
+        if standbys and not standbys.can_replace(source_count):
+            message = standbys.describe_shortfall(move.target, source_count)
+            raise AdmissionError(Constraint.TARGET_STATE, message)
+
     def _find_limits(self, server: ServerRecord) -> tuple[_Limit, _Limit]:
         """Return the tightest limits on the server's inbound and outbound moves."""
         name, limits, view = server.name, server.limits, self._fleet

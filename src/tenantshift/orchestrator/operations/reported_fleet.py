@@ -20,6 +20,7 @@ from tenantshift.planner.failures import FailurePolicy
 from tenantshift.planner.fleet import FleetArrays, Server
 from tenantshift.planner.placement import place_new_tenants
 from tenantshift.protocol.drivers import DRIVERS
+from tenantshift.protocol.resources import StandbyState
 from tenantshift.protocol.types import DriverName, Footprint, ServerState
 
 
@@ -103,6 +104,7 @@ class ReportedFleet:
         self._expiry_times: dict[str, float] = {}  # of each server's earliest heartbeat
         self._outdated = dict.fromkeys(view.servers)
         self._avoided: set[str] = set()
+        self._standbys: dict[str, StandbyState] = {}
         self._overheads: dict[str, tuple[int, int]] = {}
         self._typical_overhead = (0, 0)
         self._heartbeat_count = view.heartbeats.received_count
@@ -128,17 +130,27 @@ class ReportedFleet:
 
     def list_servers(self) -> Collection[Server]:
         view, now = self._view, asyncio.get_running_loop().time()
-        avoided = set(self._failures.list_avoided_targets(now))
-        for name in (
+        changed = (
             *self._outdated,
             *view.heartbeats.list_senders_since(self._heartbeat_count),
             *[name for name, expires_at in self._expiry_times.items() if expires_at <= now],
-            *sorted(avoided ^ self._avoided),
-        ):
+        )
+        avoided = {*self._failures.list_avoided_targets(now), *self._list_degraded_targets(changed)}
+        for name in (*changed, *sorted(avoided ^ self._avoided)):
             self._update_description(name, name in avoided)
         self._outdated, self._avoided = {}, avoided
         self._heartbeat_count = view.heartbeats.received_count
         return self._descriptions.values()
+
+    def _list_degraded_targets(self, changed: Sequence[str]) -> list[str]:
+        """Return the servers that lack a standby which the tenants of another server have."""
+        for name in changed:
+            if standbys := self._view.get_resources(name).standbys:
+                self._standbys[name] = standbys
+            else:
+                self._standbys.pop(name, None)
+        count = max((standbys.live_count for standbys in self._standbys.values()), default=0)
+        return [name for name, item in self._standbys.items() if not item.can_replace(count)]
 
     def _update_description(self, name: str, has_failed: bool) -> None:
         view = self._view

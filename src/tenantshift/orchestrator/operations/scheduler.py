@@ -301,6 +301,8 @@ class MoveScheduler:
         keys = [OPERATIONS[options.operation_id], *options.guard_keys]
         keys += [STAGINGS[move.target]] * is_stage_only
         self.gates.check_disk_space(move)
+        if options.priority is not Priority.MANUAL:  # It has no other target, so it waits.
+            self.gates.check_standbys(move)
         record = self._operations.get(options.operation_id)
         if record and not record.allows_downgrade:
             self.gates.check_version(move)

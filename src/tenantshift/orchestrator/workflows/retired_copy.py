@@ -32,7 +32,7 @@ async def confirm_successor(core: OrchestratorCore, move: MoveRecord) -> bool:
     cached = core.catalog.find_cached_record(PLACEMENTS[move.tenant])
     if cached and (cached.server, cached.epoch) == (move.target, move.epoch):
         try:
-            if await confirm_live_copy(core, move.tenant, cached):
+            if await confirm_live_copy(core, move.tenant, cached, move.source):
                 return True
         except TenantshiftError:
             if await fetch_placement(core, move.tenant) == cached:
@@ -44,7 +44,7 @@ async def confirm_successor(core: OrchestratorCore, move: MoveRecord) -> bool:
         raise UnavailableError(f"copy {move.source_copy} may be the last one of a lost tenant")
     if is_lost:
         return placement.workflow_id is None  # The operator has given up the tenant.
-    return await confirm_live_copy(core, move.tenant, placement)
+    return await confirm_live_copy(core, move.tenant, placement, move.source)
 
 
 async def release_retired_copy(core: OrchestratorCore, move: MoveRecord) -> None:

@@ -91,6 +91,7 @@ class ResourceMonitor:
             is_disk_exhausted=is_exhausted,
             max_moves=self._max_moves,
             max_streams=0 if is_exhausted else self._max_streams,  # A slot retains WAL.
+            standbys=self._driver.standbys.state,
         )
 
     async def _measure_primary(self) -> None:

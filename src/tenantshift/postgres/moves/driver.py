@@ -398,8 +398,8 @@ class PostgresDriver:
     async def confirm_primary(self) -> None:
         await self.committer.confirm_primary()
 
-    async def confirm_redundancy(self, copy: CopyId) -> None:
-        await self.standbys.confirm_redundancy()
+    async def confirm_redundancy(self, copy: CopyId, source_standby_count: int | None) -> None:
+        await self.standbys.confirm_redundancy(source_standby_count)
         await self.standbys.archive.confirm_copy(copy)
         with self._tasks.track_failures(f"confirming copy {copy}"):
             await self.names.confirm_database(copy)

@@ -1,4 +1,4 @@
-"""Counts a server's standbys, and holds its cutovers while it has fewer than it should."""
+"""Counts a server's standbys, and holds its cutovers while too few of them are live."""
 
 import asyncio
 from collections.abc import Callable
@@ -8,10 +8,12 @@ from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.postgres.sql.server import POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.state.durability import find_durability_problem
+from tenantshift.postgres.state.synchronous_standbys import parse_synchronous_standbys
 from tenantshift.postgres.state.wal_archive import WalArchiveMonitor
 from tenantshift.protocol.errors import MoveWaitingError
 from tenantshift.protocol.postgres import ConfirmStandbys
 from tenantshift.protocol.problems import STANDBY_MISSING, Problem
+from tenantshift.protocol.resources import StandbyState
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import ServerEndpoint, ServerLimits
 
@@ -42,6 +44,10 @@ SELECT lsn::text, count(pid), count(pid) FILTER (WHERE flush_lsn >= lsn)
 FROM coalesce(%s, pg_current_wal_flush_lsn()) lsn
 LEFT JOIN pg_stat_get_wal_senders() w ON {STREAMING_STANDBY_CONDITION} GROUP BY lsn
 """
+_QUORUM_QUERY = f"""
+SELECT current_setting('synchronous_standby_names'), count(*) FROM pg_stat_get_wal_senders() w
+WHERE sync_state IN ('sync', 'quorum') AND {STREAMING_STANDBY_CONDITION}
+"""
 _TABLE = "CREATE TABLE IF NOT EXISTS tenantshift.standby_counts (standby_count int NOT NULL)"
 _FLUSH_STATEMENTS = (
     "SET LOCAL synchronous_commit = local",
@@ -69,12 +75,17 @@ class StandbyMonitor:
         self._problems = problems
         self._get_stored_limits = get_limits
         self._remembered_count = 0
-        self.streaming_count = 0
+        self.state = StandbyState(0, 0)
+        """The result of the latest periodic count."""
         self.archive = WalArchiveMonitor(name, server, problems)
         """The server's other copy of its WAL."""
 
     def _get_limits(self) -> ServerLimits:
         return self._get_stored_limits() or ServerLimits()
+
+    @property
+    def streaming_count(self) -> int:
+        return self.state.live_count
 
     @property
     def required_count(self) -> int:
@@ -95,29 +106,54 @@ class StandbyMonitor:
         if count > self._remembered_count and await self._count_confirmations(count) >= count:
             await self._server.execute(f"INSERT INTO tenantshift.standby_counts VALUES ({count})")
             self._remembered_count = count
-        self._set_streaming_count(count)
+        has_quorum = count < self.required_count and await self._has_quorum()
+        self._set_state(StandbyState(count, self.required_count, has_quorum))
         problem = None
         if self.required_count or count:
             problem = await find_durability_problem(self._server, self._name)
         self._problems.set_problems("durability", [problem] if problem else [])
         await self.archive.check_archiver()
 
-    async def confirm_redundancy(self) -> None:
-        """Raise unless the required standbys have flushed every earlier commit."""
-        if self.required_count:
-            count = await self._count_confirmations(self.required_count)
-            if count < self.required_count:
-                raise MoveWaitingError(self._describe_shortfall(count))
+    async def confirm_redundancy(self, source_count: int | None) -> None:
+        """Target: raise unless enough standbys have flushed every earlier commit.
+
+        `source_count` is the number of live standbys of the tenant's source, if it is known.
+        """
+        state = await self._confirm_standbys()
+        if not state.can_replace(source_count):
+            raise MoveWaitingError(state.describe_shortfall(self._name, source_count))
 
     async def confirm_cutover(self, client: ServerClient, target: ServerEndpoint) -> None:
-        """Source: raise unless both servers have their standbys."""
-        request = ConfirmStandbys(server=target.name, incarnation=target.incarnation)
+        """Source: raise unless the handoff survives a promotion, and the target has standbys."""
+        count = await count_streaming_standbys(self._server)
+        request = ConfirmStandbys(count, server=target.name, incarnation=target.incarnation)
         target_check = client.call(target, request, 2 * CONFIRMATION_TIMEOUT_SECONDS)
         await gather_all([target_check, self.confirm_source_redundancy()])
 
     async def confirm_source_redundancy(self) -> None:
         if not self._get_limits().allow_degraded_evacuation:
-            await self.confirm_redundancy()
+            state = await self._confirm_standbys()
+            if state.is_degraded and not state.has_quorum:
+                raise MoveWaitingError(state.describe_shortfall(self._name))
+
+    async def _confirm_standbys(self) -> StandbyState:
+        """A silent standby must be disconnected first, or it would prolong the write pause."""
+        required_count = self.required_count
+        count = await self._count_confirmations(required_count) if required_count else 0
+        has_quorum = (
+            count < required_count
+            and count >= await count_streaming_standbys(self._server)
+            and await self._has_quorum()
+        )
+        return StandbyState(count, required_count, has_quorum)
+
+    async def _has_quorum(self) -> bool:
+        """Return False if an operator has set `standby_count`, which is then a minimum."""
+        if self._get_limits().standby_count is not None:
+            return False
+        ((setting, count),) = await self._server.fetch_rows(_QUORUM_QUERY)
+        is_complete = 0 < parse_synchronous_standbys(setting).quorum_size <= count
+        return is_complete and not await find_durability_problem(self._server, self._name)
 
     async def is_synchronous(self) -> bool:
         return await self._server.fetch_column("SHOW synchronous_standby_names") != [""]
@@ -147,19 +183,18 @@ class StandbyMonitor:
                 return int(count)
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    def _set_streaming_count(self, count: int) -> None:
-        self.streaming_count = count
+    def _set_state(self, state: StandbyState) -> None:
+        self.state = state
+        next_step = "start or repair the standby"
+        if not state.has_quorum:
+            next_step += (
+                f", or run `tenantshift server set {self._name}` with --standby-count N, "
+                "or with --allow-degraded-evacuation to move tenants off"
+            )
         problem = Problem(
             kind=STANDBY_MISSING,
-            message=self._describe_shortfall(count),
-            next_step=f"start or repair the standby, or run `tenantshift server set {self._name}` "
-            "with --standby-count N, or with --allow-degraded-evacuation to move tenants off",
-            blocks_imports=True,
+            message=state.describe_shortfall(self._name),
+            next_step=next_step,
+            blocks_imports=not state.has_quorum,
         )
-        self._problems.set_problems("standbys", [problem] if count < self.required_count else [])
-
-    def _describe_shortfall(self, count: int) -> str:
-        return (
-            f"{self._name} has {count} streaming PostgreSQL standbys, "
-            f"but standby_count={self.required_count}"
-        )
+        self._problems.set_problems("standbys", [problem] if state.is_degraded else [])

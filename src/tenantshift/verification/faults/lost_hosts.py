@@ -1,0 +1,62 @@
+"""Lost hosts of a fleet on one machine. Requires root and a private network namespace."""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+
+import psutil
+
+from tenantshift.verification.cluster import LocalCluster
+from tenantshift.verification.faults.partitions import apply_filter_commands
+from tenantshift.verification.process import ClusterProcess
+
+
+def list_zone_processes(cluster: LocalCluster, index: int) -> list[ClusterProcess]:
+    """Returns the processes whose names end in `index`, but the leading orchestrator instead.
+
+    Those are an instance, an etcd member and possibly an agent of each server, a catalog member
+    and a gateway. The leading orchestrator is the one that has logged the most about moves.
+    """
+    orchestrators = cluster.get_processes("orchestrator")
+    leader = max(orchestrators, key=lambda item: item.log_file.read_bytes().count(b"move_id"))
+    others = (item for item in cluster.get_processes() if item not in orchestrators)
+    return [leader, *(item for item in others if item.name.endswith(f"-{index}"))]
+
+
+@contextlib.contextmanager
+def lose_hosts(processes: Sequence[ClusterProcess], is_restarted: bool = True) -> Iterator[None]:
+    """Stops `processes` and drops their packets, so that no peer sees a closed connection.
+
+    Afterwards they are restarted, as after a power loss, or else continue, as after a partition.
+    """
+    with contextlib.ExitStack() as repairs:
+        for process in processes:
+            repairs.callback(process.start if is_restarted else process.resume)
+            process.pause()
+        apply_filter_commands(*_build_drop_rules(processes))
+        repairs.callback(apply_filter_commands, "delete table ip lost")
+        for process in processes if is_restarted else ():
+            repairs.callback(process.kill_process_tree)
+        yield
+
+
+def _build_drop_rules(processes: Sequence[ClusterProcess]) -> list[str]:
+    """Another process can use the same ephemeral port for another destination."""
+    pids = {child.pid for process in processes for child in process.list_process_tree()}
+    sockets = [item for item in psutil.net_connections("tcp4") if item.pid in pids and item.laddr]
+    ports = ",".join({str(item.laddr[1]) for item in sockets if item.laddr and not item.raddr})
+    pairs = ",".join({f"{s.laddr[1]} . {s.raddr[1]}" for s in sockets if s.laddr and s.raddr})
+    matches = {
+        "tcp sport": ports,
+        "tcp dport": ports,
+        "tcp sport . tcp dport": pairs,
+        "tcp dport . tcp sport": pairs,
+    }
+    return [
+        "add table ip lost",
+        "add chain ip lost drops { type filter hook input priority 0; }",
+        *(
+            f"add rule ip lost drops {key} {{ {item} }} drop"
+            for key, item in matches.items()
+            if item
+        ),
+    ]
