@@ -37,6 +37,7 @@ from tenantshift.launcher.state import (
     StateDirectory,
     write_json_file,
 )
+from tenantshift.launcher.zones import get_host_zones
 from tenantshift.protocol.admin import RegionView, ServerView
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError, RefusedError
 from tenantshift.protocol.postgres import OWNER_ROLE
@@ -266,7 +267,7 @@ class Cluster:
         return None
 
     def _register_server(self, server: ServerConfig) -> None:
-        spec = build_server_spec(server)
+        spec = build_server_spec(server, get_host_zones(self._deployment.fleet))
         previous = self._deployment.registered_servers.get(server.name)
         may_create = previous is None or time.monotonic() > self._recovery_deadline
         register_server(self._clients[server.region], spec, previous, may_create=may_create)

@@ -16,6 +16,7 @@ from tenantshift.launcher.layout import Deployment
 from tenantshift.launcher.pgbouncer_upgrade import upgrade_deployment
 from tenantshift.launcher.processes import stop_named_processes
 from tenantshift.launcher.state import StateDirectory, read_json_file
+from tenantshift.launcher.zones import check_members_stay
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.runtime.credentials import wait_for_reload
 from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
@@ -136,6 +137,7 @@ def apply_fleet(
     for region in set(previous.fleet.list_regions()) & set(fleet.list_regions()):
         is_listed = [region in item.etcd.clusters for item in (previous.fleet, fleet)]
         _check_unchanged(state, f"{fleet_path}: region {region} in etcd.clusters", *is_listed)
+    check_members_stay(previous.fleet, fleet, fleet_path)
     servers = {server.name: server for server in fleet.servers}
     for old in previous.fleet.servers:
         # Without hosts, only `server remove` drops a server: it may be from `server add`.

@@ -8,7 +8,7 @@ from tenantshift.dbserver.settings import DEFAULT_PACING_DELAY_MS
 from tenantshift.gateway.interface import DataPlaneSettings
 from tenantshift.gateway.settings import SslMode
 from tenantshift.postgres.state.settings import DEFAULT_MAX_RETAINED_WAL_BYTES
-from tenantshift.protocol.admin import Count, Labels, LoadWeight, Name, PositiveCount
+from tenantshift.protocol.admin import Count, Labels, LabelText, LoadWeight, Name, PositiveCount
 from tenantshift.protocol.gateways import PoolMode
 from tenantshift.protocol.types import DriverName, Durability, ServerLimits
 
@@ -203,6 +203,10 @@ class HostConfig(Section, frozen=True, kw_only=True):
     region: Annotated[
         Name, describe_key("Region of this host's processes, except servers' members.")
     ] = DEFAULT_REGION
+    zone: Annotated[
+        LabelText | None,
+        describe_key("Its failure domain. With zones, omitted placements are spread over them."),
+    ] = None
     catalog: Annotated[
         bool, describe_key("Runs a catalog member. A region needs 1 for SQLite, or 3 for etcd.")
     ] = False
@@ -266,7 +270,8 @@ class ServerConfig(ServerDefaults, frozen=True, kw_only=True):
 
     name: Annotated[Name, describe_key("Unique in the fleet.")]
     hosts: Annotated[
-        tuple[str, ...], describe_key("With `[[hosts]]`: a different host for each member.")
+        tuple[str, ...],
+        describe_key("With `[[hosts]]`: a different host for each member. Optional with zones."),
     ] = ()
     connection_string: Annotated[
         str | None,

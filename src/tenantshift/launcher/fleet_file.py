@@ -14,6 +14,7 @@ import msgspec
 
 from tenantshift.launcher.fleet import FleetConfig, Section, ServerConfig
 from tenantshift.launcher.pgbouncer_upgrade import refuse_pgbouncer_keys
+from tenantshift.launcher.zones import place_processes
 from tenantshift.protocol.admin import describe_validation_error
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.types import FLUSHING_COMMIT_LEVELS, DriverName
@@ -25,6 +26,7 @@ def read_fleet_file(path: Path) -> FleetConfig:
     """Return the fleet, with defaults applied to each server and absolute hook paths."""
     try:
         fleet = _convert_document(tomllib.loads(path.read_text(encoding="utf-8-sig")))
+        fleet = place_processes(fleet, CATALOG_MEMBER_COUNTS[fleet.catalog])
         check_topology(fleet)
     except OSError as error:
         raise InvalidRequestError(f"cannot read {path}: {error.strerror}") from None

@@ -11,9 +11,13 @@ from tenantshift.protocol.gateways import GatewayAddress
 from tenantshift.protocol.types import DriverName
 
 
+def has_gateways(layout: Layout, region: str) -> bool:
+    return any(s.region == region and s.driver is DriverName.POSTGRES for s in layout.fleet.servers)
+
+
 def build_gateways(layout: Layout, region: str) -> list[ProcessSpec]:
     fleet = layout.fleet
-    if not any(s.region == region and s.driver is DriverName.POSTGRES for s in fleet.servers):
+    if not has_gateways(layout, region):
         return []
     if not (identities := layout.list_processes(ProcessRole.GATEWAY, region)):
         raise InvalidRequestError(f"region {region} needs a host with gateway_count = 1")

@@ -12,6 +12,7 @@ from tenantshift.launcher.fleet import FleetConfig, HostConfig, ServerConfig
 from tenantshift.launcher.fleet_file import CATALOG_MEMBER_COUNTS
 from tenantshift.launcher.ports import LOOPBACK_ADDRESS, allocate_loopback_port
 from tenantshift.launcher.state import ProcessRole, StateDirectory
+from tenantshift.launcher.zones import choose_first_primaries, get_host_zones
 from tenantshift.protocol.admin import ServerSpec
 from tenantshift.runtime.settings import ProcessSettings, build_flags
 from tenantshift.runtime.stored_json import FORMAT_VERSION
@@ -72,6 +73,8 @@ class Layout:
         self.state = state
         self._ports = deployment.ports
         self._host_addresses = {host.name: host.address or host.name for host in self.fleet.hosts}
+        self.host_zones = get_host_zones(self.fleet)
+        self.first_primaries = choose_first_primaries(self.fleet)
         self._hosts_by_region: dict[str, list[HostConfig]] = defaultdict(list)
         for host in self.fleet.hosts:
             self._hosts_by_region[host.region].append(host)
@@ -119,7 +122,7 @@ class Layout:
         """Return `HOST:PORT` for one of the process's ports, allocating the port on first use."""
         port = self._get_port(process, port_name, PORT_OFFSETS[process.role], step=1)
         # Patroni reports hosts in lower case, and a promotion compares them with these.
-        return f"{self._get_host_address(process).lower()}:{port}"
+        return f"{self.get_host_address(process).lower()}:{port}"
 
     def get_worker_ports(self, process: ProcessIdentity, count: int) -> tuple[int, ...]:
         """Return fixed ports that a firewall can allow, or none on loopback."""
@@ -128,11 +131,11 @@ class Layout:
         first_port = self._get_port(process, "workers", WORKER_PORT_OFFSET, step=count)
         return tuple(range(first_port, first_port + count))
 
-    def _get_host_address(self, process: ProcessIdentity) -> str:
+    def get_host_address(self, process: ProcessIdentity) -> str:
         return self._host_addresses[process.host] if process.host else LOOPBACK_ADDRESS
 
     def _get_port(self, process: ProcessIdentity, port_name: str, offset: int, step: int) -> int:
-        ports = self._ports.setdefault(self._get_host_address(process), {})
+        ports = self._ports.setdefault(self.get_host_address(process), {})
         key = f"{process.name}/{port_name}"
         if key not in ports:
             used_ports = {*ports.values(), self.fleet.network.base_port + HOST_STATE_PORT_OFFSET}
@@ -169,7 +172,7 @@ class Layout:
         }
 
     def _get_host_state_settings(self, process: ProcessIdentity) -> dict[str, str]:
-        address = self._get_host_address(process)
+        address = self.get_host_address(process)
         port = self.fleet.network.base_port + HOST_STATE_PORT_OFFSET
         if process.host is None or port in self._ports[address].values():
             return {}

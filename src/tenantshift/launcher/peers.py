@@ -5,14 +5,16 @@ A port depends on the edits that a host has seen, so a new or replaced host cann
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
 from tenantshift.launcher.fleet import HostConfig
-from tenantshift.launcher.layout import Deployment, Layout, format_host_state_address
+from tenantshift.launcher.layout import Deployment, Layout, ProcessSpec, format_host_state_address
 from tenantshift.launcher.process_specs import build_process_specs
 from tenantshift.launcher.state import StateDirectory
+from tenantshift.launcher.zones import get_host_zones
+from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.runtime.credentials import read_credentials
 from tenantshift.runtime.host_state import HostState, ReadHostState
 from tenantshift.runtime.rpc import TcpNetwork
@@ -58,6 +60,23 @@ def fetch_host_states(state: StateDirectory, deployment: Deployment) -> dict[str
     return asyncio.run(call_hosts()) if addresses else {}
 
 
+def _check_unique_members(
+    deployment: Deployment, specs: Sequence[ProcessSpec], peers: Mapping[str, HostState]
+) -> None:
+    """A new host has no earlier fleet with which `check_members_stay` could compare."""
+    addresses = {host.name: host.address or host.name for host in deployment.fleet.hosts}
+    for identity in (spec.identity for spec in specs):
+        if identity.host == deployment.host and identity.host and identity.server:
+            key, own_address = f"{identity.name}/rpc", addresses[identity.host]
+            for name, peer in peers.items():
+                is_known = key in peer.ports.get(own_address, ())
+                if key in peer.ports.get(addresses[name], ()) and not is_known:
+                    raise InvalidRequestError(
+                        f"{identity.name} would start on host {identity.host}, but host {name} has "
+                        f"it: run `tenantshift up FLEET.toml` on {name} first"
+                    )
+
+
 def adopt_ports(
     state: StateDirectory, deployment: Deployment, peers: Mapping[str, HostState]
 ) -> None:
@@ -69,6 +88,8 @@ def adopt_ports(
         return
     expected = replace(deployment, ports={})
     specs = build_process_specs(Layout(expected, state))
+    if get_host_zones(deployment.fleet):
+        _check_unique_members(deployment, specs, peers)
     hosts_by_server = {server.name: server.hosts for server in deployment.fleet.servers}
     user_hosts = {s.identity.name: hosts_by_server.get(s.identity.server or "", ()) for s in specs}
     tables = {deployment.host: dict(deployment.ports)} | {n: p.ports for n, p in peers.items()}

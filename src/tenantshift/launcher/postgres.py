@@ -1,6 +1,8 @@
 """The processes of PostgreSQL servers."""
 
 import itertools
+from collections.abc import Sequence
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -21,6 +23,8 @@ from tenantshift.protocol.postgres import (
     format_connection_url,
 )
 from tenantshift.protocol.types import DriverName
+
+ItemT = TypeVar("ItemT")
 
 
 def build_postgres_server(layout: Layout, server: ServerConfig) -> list[ProcessSpec]:
@@ -79,6 +83,14 @@ def list_instances(layout: Layout, server: ServerConfig) -> list[ProcessIdentity
     ]
 
 
+def start_at_first_primary(
+    layout: Layout, server: ServerConfig, items: Sequence[ItemT]
+) -> tuple[ItemT, ...]:
+    """Rotate `items`, which are by member, so that the initializing instance comes first."""
+    index = layout.first_primaries.get(server.name, 0)
+    return (*items[index:], *items[:index])
+
+
 def _format_parameters(parameters: Parameters) -> dict[str, str]:
     return {name: str(value) for name, value in parameters.items()}
 
@@ -119,7 +131,7 @@ def _build_instance(
     settings = InstanceSettings(
         **layout.get_common_settings(identity),
         data_directory=str(layout.get_data_directory(identity)),
-        instances=addresses,
+        instances=start_at_first_primary(layout, server, addresses),
         major_version=server.postgres_version,
         parameters=_format_parameters(layout.fleet.postgres.parameters),
         patroni=_build_patroni_settings(layout, server, identity),

@@ -8,11 +8,11 @@ from tenantshift.dbserver.settings import MAX_WORKER_COUNT, DbServerSettings
 from tenantshift.launcher.etcd import build_etcd_member
 from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.launcher.fleet_file import check_unique_names
-from tenantshift.launcher.gateways import build_gateways
+from tenantshift.launcher.gateways import build_gateways, has_gateways
 from tenantshift.launcher.layout import Layout, ProcessIdentity, ProcessSpec
 from tenantshift.launcher.postgres import build_postgres_server
 from tenantshift.launcher.state import ProcessRole
-from tenantshift.orchestrator.core.settings import OrchestratorSettings
+from tenantshift.orchestrator.core.settings import OrchestratorSettings, ProcessZones
 from tenantshift.protocol.types import DriverName
 
 
@@ -69,8 +69,23 @@ def _build_orchestrator(layout: Layout, identity: ProcessIdentity) -> ProcessSpe
         erasing_hooks=fleet.erasing_hooks,
         hook_timeout_seconds=fleet.hook_timeout_s,
         region_urls=layout.region_urls,
+        process_zones=_get_process_zones(layout, identity.region),
     )
     return ProcessSpec(identity, "tenantshift.orchestrator", settings)
+
+
+def _get_process_zones(layout: Layout, region: str) -> ProcessZones | None:
+    if not layout.host_zones:
+        return None
+    roles = [ProcessRole.CATALOG, ProcessRole.ORCHESTRATOR]
+    roles += [ProcessRole.GATEWAY] * has_gateways(layout, region)
+    return {
+        role.value: [
+            (layout.get_host_address(process).lower(), layout.host_zones[process.host or ""])
+            for process in layout.list_processes(role, region)
+        ]
+        for role in roles
+    }
 
 
 def _build_app_server(layout: Layout, identity: ProcessIdentity) -> ProcessSpec:

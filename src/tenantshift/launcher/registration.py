@@ -1,5 +1,7 @@
 """Registers a fleet file's servers in the catalog, and judges whether they are ready."""
 
+from collections.abc import Mapping
+
 import msgspec
 
 from tenantshift.launcher.fleet import ServerConfig
@@ -10,10 +12,13 @@ from tenantshift.protocol.server_problems import find_health_problem
 from tenantshift.runtime.admin_client import AdminClient
 
 
-def build_server_spec(server: ServerConfig) -> ServerSpec:
+def build_server_spec(server: ServerConfig, host_zones: Mapping[str, str]) -> ServerSpec:
+    """The `hosts` of an existing server run only its agents, so its zones are unknown."""
     spec = msgspec.convert(server, ServerSpec, from_attributes=True)
     member_count = DRIVERS[server.driver].agent_count or spec.replica_count
-    return msgspec.structs.replace(spec, replica_count=member_count)
+    hosts = server.hosts if host_zones and not server.connection_string else ()
+    zones = tuple(host_zones[host] for host in hosts)
+    return msgspec.structs.replace(spec, replica_count=member_count, zones=zones)
 
 
 def build_server_update(previous: ServerSpec, current: ServerSpec) -> ServerUpdate:

@@ -97,9 +97,14 @@ class ErrorView(View, frozen=True, kw_only=True):
 
 # Servers
 
+Zones = Annotated[tuple[LabelText, ...], Meta(max_length=9)]
+
 
 class ServerSpec(Input, frozen=True, kw_only=True):
-    """A server to register. Its members are named `NAME-0` to `NAME-(replica_count - 1)`."""
+    """A server to register. Its members are named `NAME-0` to `NAME-(replica_count - 1)`.
+
+    `zones` has the zone of each stand-in member or PostgreSQL instance.
+    """
 
     name: Name
     driver: DriverName = DriverName.STANDIN
@@ -114,6 +119,7 @@ class ServerSpec(Input, frozen=True, kw_only=True):
     standby_count: Count | None = None
     allow_degraded_evacuation: bool = False
     durability: Durability = Durability.SYNCHRONOUS
+    zones: Zones = ()
 
 
 class ServerUpdate(Input, frozen=True, kw_only=True):
@@ -132,6 +138,7 @@ class ServerUpdate(Input, frozen=True, kw_only=True):
     standby_count: Count | None = None
     allow_degraded_evacuation: bool | None = None
     durability: Durability | None = None
+    zones: Zones | None = None
     is_spare: bool | None = None
     set_labels: Labels = {}
     remove_labels: Annotated[list[LabelText], Meta(max_length=64)] = []
@@ -187,6 +194,7 @@ class ServerView(View, frozen=True, kw_only=True):
     standby_count: int | None = None
     allow_degraded_evacuation: bool = False
     durability: Durability = Durability.SYNCHRONOUS
+    zones: tuple[str, ...] = ()
     sync_state: SyncState = SyncState.DURABLE
     is_spare: bool = False
     healthy: bool

@@ -124,6 +124,7 @@ class ServerLimits(Struct, frozen=True):
     standby_count: int | None = None  # of a PostgreSQL server; None: the most that it has had
     allow_degraded_evacuation: bool = False  # moves may leave a server below `standby_count`
     durability: Durability = Durability.SYNCHRONOUS
+    zones: tuple[str, ...] = ()  # of each member that stores data; empty if unknown
 
 
 class CatalogVersion(Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -120,7 +121,7 @@ def test_drain_admits_no_move_that_would_lose_a_live_copy(cluster):
     cluster.create_tenants("db-1", file_count=0)
     standby = kill_standby(cluster, "db-1")
 
-    operation_id = cluster.start_operation("drain", "db-0", "--yes")
+    operation_id = cluster.start_operation("drain", "db-0")
 
     assert "source has 2" in cluster.wait_for_operation(operation_id, "blocked")["blocked_reason"]
     assert cluster.list_moves(tenant=tenant) == []
@@ -136,7 +137,9 @@ def test_retired_copy_stays_until_the_target_has_as_many_live_copies(cluster):
     orchestrators[0].kill()  # It would take over.
     with cluster.start_command(*arguments[1:], "--detach"), leader.keep_paused():
         get_standby(cluster, "db-1").kill()
-    wait_for_problem(cluster, "db-1 has 1 streaming .* source has 2")
+    (move,) = cluster.list_moves(tenant=tenant)
+    pattern = f"db-1 has 1 streaming .* source has 2.*{move['id']}"
+    wait_until(lambda: re.search(pattern, orchestrators[1].log_file.read_text()), "it is refused")
     assert f"{tenant}.1.old" in list_databases(cluster, "db-0")
 
     kill_standby(cluster, "db-0")
@@ -169,7 +172,7 @@ def test_drain_finishes_while_a_zone_is_lost(create_cluster):
     with check_acknowledged_writes(
         cluster, cluster.create_tenants("db-0", file_count=0)[0]
     ) as wait:
-        operation_id = cluster.start_operation("drain", "db-0", "--yes")
+        operation_id = cluster.start_operation("drain", "db-0")
 
         with lose_hosts(list_zone_processes(cluster, 0)):
             cluster.assert_operation_reaches(operation_id, "succeeded")

@@ -73,7 +73,7 @@ def add_server(
                 "--api-url starts no process: use --driver postgres, and give the connection "
                 "string to the agents that you start"
             )
-        spec = build_server_spec(msgspec.convert(keys, ServerConfig))
+        spec = build_server_spec(msgspec.convert(keys, ServerConfig), {})
         session.fleet.get_default_region().call("POST", "/v1/servers", ServerView, spec)
     else:
         _start_local_server(session, keys, connection_string)

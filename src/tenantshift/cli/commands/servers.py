@@ -120,6 +120,7 @@ def print_server(session: CommandSession, server: ServerView) -> None:
         "Health": _format_health(server),
         "Problem": describe_server_problem(server) or server.state_reason,
         "Labels": format_labels(server.labels),
+        "Zones": ", ".join(server.zones) or None,
         "Tenants": f"{server.tenant_count:,} of {server.max_tenants:,}",
         "Files": f"{server.file_count:,} used and {server.reserved_file_count:,} reserved "
         f"of {server.file_budget:,}",

@@ -19,6 +19,7 @@ from tenantshift.orchestrator.admin.upgrade_preflight import (
     find_upgrade_problems,
     select_newer_servers,
 )
+from tenantshift.orchestrator.admin.zone_check import check_control_plane_zones, check_server_zones
 from tenantshift.orchestrator.core.command_sender import get_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.orchestrator.postgres.gateways import diagnose_gateways
@@ -79,6 +80,13 @@ async def diagnose_region(core: OrchestratorCore, selected_server: str | None) -
     findings += (item for source in sources for item in _compare_access(source, facts))
     findings += _compare_session_defaults(facts)
     findings += _compare_collation_versions(facts)
+    findings += [
+        (server.name, finding)
+        for server in core.fleet.servers.values()
+        if selected_server in (None, server.name)
+        if (finding := check_server_zones(server.driver, server.limits.zones))
+    ]
+    findings += check_control_plane_zones(core.settings)
     if servers:
         findings += [("gateway", finding) for finding in await diagnose_gateways(core)]
     return [

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import xxhash
@@ -17,17 +17,24 @@ JOIN_DELAY_SECONDS = 60.0
 """A new gateway is in the URLs of tenants that are this much younger. It covers clock skew."""
 
 
-def choose_url_gateways(gateways: Sequence[GatewayAddress], tenant: str) -> list[GatewayAddress]:
-    """Return the gateway that serves `tenant`, then a fallback, on another host if there is one.
+def choose_url_gateways(
+    gateways: Sequence[GatewayAddress], tenant: str, zones: Mapping[str, str] | None = None
+) -> list[GatewayAddress]:
+    """Return the gateway that serves `tenant`, then a fallback in another zone, or on another host.
 
     Clients share backends only within one process, so a tenant's clients all prefer the same.
+    `zones` is by host address.
     """
     ranked = sorted(
         gateways, key=lambda item: xxhash.xxh3_64_intdigest(f"{item.sql}/{tenant}".encode())
     )
     hosts = [item.sql.rpartition(":")[0] for item in ranked]
-    order = sorted(range(len(ranked)), key=lambda index: index > 0 and hosts[index] == hosts[0])
-    return [ranked[index] for index in order[:URL_GATEWAY_COUNT]]
+    host_zones = list(map((zones or {}).get, hosts))
+    fallbacks = sorted(
+        range(1, len(ranked)),
+        key=lambda index: (host_zones[index] == host_zones[0], hosts[index] == hosts[0]),
+    )
+    return [*ranked[:1], *(ranked[index] for index in fallbacks)][:URL_GATEWAY_COUNT]
 
 
 class _Announcement(NamedTuple):

@@ -6,6 +6,9 @@ from msgspec import Meta, field
 
 from tenantshift.runtime.settings import ProcessSettings
 
+ProcessZones = dict[str, list[tuple[str, str]]]
+"""By role, the host address and the zone of each of the region's processes."""
+
 
 class OrchestratorSettings(ProcessSettings, frozen=True, kw_only=True):
     """Runs one of a region's orchestrators. All of them are active at once."""
@@ -58,7 +61,13 @@ class OrchestratorSettings(ProcessSettings, frozen=True, kw_only=True):
         dict[str, tuple[str, ...]],
         Meta(description="JSON object of orchestrator URLs by region"),
     ] = field(default_factory=dict)
+    process_zones: Annotated[
+        ProcessZones | None, Meta(description="JSON object of [host address, zone] lists by role")
+    ] = None
     history_max_count: Annotated[int, Meta(ge=1, description="finished moves that are kept")] = (
         100_000
     )
     history_max_age_seconds: Annotated[float, Meta(gt=0)] = 30 * 86_400.0
+
+    def list_zones(self, role: str) -> list[tuple[str, str]]:
+        return (self.process_zones or {}).get(role, [])

@@ -48,6 +48,7 @@ class GatewayMonitor:
     def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
         self._registry = core.fleet.heartbeats.gateways
+        self._zones = dict(core.settings.list_zones("gateway"))
         self._servers, self._listed_at = ServerList(b"", []), -math.inf
         core.problems.register_reporter(partial(list_gateway_problems, core))
 
@@ -65,7 +66,9 @@ class GatewayMonitor:
         if tenant is None:
             return registry.list_gateways()
         candidates = registry.list_url_candidates().values()
-        chosen = (item for group in candidates for item in choose_url_gateways(group, tenant))
+        chosen = (
+            g for group in candidates for g in choose_url_gateways(group, tenant, self._zones)
+        )
         return list(filter(registry.is_running, dict.fromkeys(chosen)))
 
     async def _check_removal(self, request: IsGatewayRemoved) -> bool:
@@ -92,11 +95,12 @@ async def add_connection_urls(core: OrchestratorCore, views: list[TenantView]) -
     if not copies or not await _wait_for_gateways(core):
         return views
     urls, candidates = {}, core.fleet.heartbeats.gateways.list_url_candidates()
+    zones = dict(core.settings.list_zones("gateway"))
     for replies in await gather_all(_fetch_details(core, *item) for item in copies.items()):
         for tenant, details in replies.items():
             created_at = parse_id_time(details.tenant_id)
             gateways = candidates[max(time for time in candidates if time <= created_at)]
-            addresses = [gateway.sql for gateway in choose_url_gateways(gateways, tenant)]
+            addresses = [gateway.sql for gateway in choose_url_gateways(gateways, tenant, zones)]
             url = postgres.format_connection_url(details.owner, addresses, tenant)
             urls[tenant] = {
                 "connection_url": url,
