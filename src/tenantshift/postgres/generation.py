@@ -197,7 +197,9 @@ class AgentPrimary:
         delays = self.promotion_delay
         gates = GateMonitor(server, host, driver.gate, driver.standbys, problems)
         restore_names = partial(restore_original_names, driver, problems)
-        terminate_clients = partial(terminate_lost_clients, server)
+        terminate_clients = partial(
+            terminate_lost_clients, server, self.connections.list_expired_pids
+        )
         context = self._context
         etcd = PatroniEtcdMonitor(context.network, context.settings.etcd_addresses, problems)
         return [
@@ -251,7 +253,7 @@ class AgentPrimary:
             PeriodicTask(
                 "finding blocked drops", 2, partial(report_blocked_drops, server, problems)
             ),
-            PeriodicTask("ending lost clients' transactions", 3, terminate_clients),
+            PeriodicTask("ending lost clients' transactions", 2, terminate_clients),
             PeriodicTask("checking Patroni's etcd", 3, etcd.monitor_members),
             PeriodicTask("checking Patroni", 6, PatroniMonitor(host, problems).monitor_instances),
             PeriodicTask(

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import re
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -14,6 +15,7 @@ from tenantshift.verification.polling import wait_until
 from tests.postgres.failover.test_partitions import network_namespace  # noqa: F401
 from tests.postgres.support.connections import (
     assert_nothing_leaked,
+    connect_to_server,
     connect_to_tenant,
     create_postgres_cluster,
     fetch_value,
@@ -27,6 +29,9 @@ from tests.postgres.support.connections import (
 )
 
 pytestmark = pytest.mark.usefixtures("network_namespace")
+
+MAX_LOCK_SECONDS = 24
+"""A lost gateway's transaction lasts about 8 s, and that of another client 25 s or more."""
 
 
 def create_zonal_cluster(create_cluster, server_count=2, **fleet_overrides):
@@ -62,7 +67,8 @@ def check_acknowledged_writes(cluster, tenant):
     with connect_to_tenant(cluster, tenant) as connection:
         connection.execute("CREATE TABLE event (id bigint PRIMARY KEY)")
     url, password = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster)
-    options = {"connect_timeout": 2, "tcp_user_timeout": 3000, "keepalives_idle": 1}
+    options = {"connect_timeout": 2, "tcp_user_timeout": 3000}
+    options |= {"keepalives_idle": 1, "keepalives_interval": 1}
     ids, acknowledged, stopped = itertools.count(), [], threading.Event()
 
     def write_rows():
@@ -147,17 +153,28 @@ def test_retired_copy_stays_until_the_target_has_as_many_live_copies(cluster):
     wait_until(lambda: f"{tenant}.1.old" not in list_databases(cluster, "db-0"), "it is deleted")
 
 
-def test_cutovers_continue_without_the_host_of_a_tenants_gateway(cluster):
-    """The lost gateway has a client of the tenant, whose transaction blocks a cutover."""
+@pytest.mark.parametrize("has_unacknowledged_reply", [False, True])
+def test_cutovers_continue_without_the_host_of_a_tenants_gateway(cluster, has_unacknowledged_reply):
+    """The lost gateway has a client of the tenant, whose transaction blocks a cutover.
+
+    Keepalives end that transaction, unless its backend retransmits a reply.
+    """
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     with (
         check_acknowledged_writes(cluster, tenant) as wait_for_write,
         contextlib.closing(connect_to_tenant(cluster, tenant)) as connection,
     ):
         connection.execute("BEGIN; INSERT INTO event VALUES (-1)")
+        pid = fetch_value(connection, "SELECT pg_backend_pid()")
+        if has_unacknowledged_reply:
+            connection.pgconn.send_query(b"SELECT pg_sleep(3)")
+            time.sleep(1)  # The gateway reports its backends twice a second.
         names = {port: name for name, port in get_sql_ports(cluster, "gateway").items()}
 
         with lose_hosts([cluster.get_process(names[connection.info.port])]):
+            with connect_to_server(cluster, "db-0") as direct:
+                query = "SELECT count(*) = 0 FROM pg_stat_activity WHERE pid = %s"
+                wait_until(lambda: fetch_value(direct, query, pid), "it ends", MAX_LOCK_SECONDS)
             for server in ("db-1", "db-0"):
                 cluster.run_json("move", tenant, f"--to={server}")
                 wait_for_write()

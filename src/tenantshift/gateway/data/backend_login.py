@@ -20,11 +20,11 @@ SERVER_USER_TIMEOUT_SECONDS = 30
 
 _DEFAULT_PARAMETERS = {
     b"client_connection_check_interval": b"2s",
-    b"tcp_keepalives_idle": b"10",
-    b"tcp_keepalives_interval": b"5",
-    b"tcp_keepalives_count": b"4",
+    b"tcp_keepalives_idle": b"3",
+    b"tcp_keepalives_interval": b"1",
+    b"tcp_keepalives_count": b"5",
 }
-"""The server then ends the backends of a lost gateway, but no wait for the standbys."""
+"""The server then ends a lost gateway's backends within 8 s, but no wait for the standbys."""
 _TRUE_ROW = b"\0\1\0\0\0\1t"
 # This needs no privilege on pg_database.
 _DATABASE_OID = "(pg_get_object_address('database', ARRAY[current_database()], '{}')).objid"

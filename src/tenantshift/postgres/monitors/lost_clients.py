@@ -7,6 +7,7 @@ Linux sends no keepalive while data is unacknowledged, and retransmits that for 
 import asyncio
 import ipaddress
 import struct
+from collections.abc import Callable, Container
 
 import structlog
 
@@ -16,10 +17,12 @@ from tenantshift.postgres.sql.session import SqlError
 RETRY_INTERVAL_SECONDS = 300.0
 MIN_RETRANSMISSION_COUNT = 7
 """Linux doubles its timeout from at least 0.2 s, so that many take 25 s or more."""
+GATEWAY_RETRANSMISSION_COUNT = 5
+"""That many take 6 s or more. The gateway's clients reconnect, and would wait for their locks."""
 
 _TRANSACTIONS_QUERY = """
 SELECT host(client_addr), client_port, pid FROM pg_stat_activity
-WHERE client_port > 0 AND xact_start < now() - interval '20s' AND backend_type = 'client backend'
+WHERE client_port > 0 AND xact_start < now() - interval '5s' AND backend_type = 'client backend'
 """
 _SOCKETS_QUERY = """
 SELECT fields[1], fields[2], fields[3]
@@ -43,7 +46,10 @@ def _parse_address(text: str) -> bytes:
     return struct.pack(f"<{len(words)}I", *words)
 
 
-async def terminate_lost_clients(server: PostgresServer) -> None:
+async def terminate_lost_clients(
+    server: PostgresServer, list_gateway_pids: Callable[[], Container[int]]
+) -> None:
+    """`list_gateway_pids` returns the backends of gateways that no longer renew their quotas."""
     if not server.capabilities.is_superuser:
         return
     pids = {
@@ -56,8 +62,11 @@ async def terminate_lost_clients(server: PostgresServer) -> None:
         logger.warning("client_sockets_not_read", error=str(error))
         await asyncio.sleep(RETRY_INTERVAL_SECONDS)
         return
+    gateway_pids = list_gateway_pids()
     for address, port, retransmission_count in sockets:
         pid = pids.get((_parse_address(address), int(port, 16)))
-        if pid and int(retransmission_count, 16) >= MIN_RETRANSMISSION_COUNT:
+        is_gateway = pid and pid in gateway_pids
+        limit = GATEWAY_RETRANSMISSION_COUNT if is_gateway else MIN_RETRANSMISSION_COUNT
+        if pid and int(retransmission_count, 16) >= limit:
             logger.warning("lost_client_terminated", pid=pid, client_port=int(port, 16))
             await server.fetch_rows(_TERMINATE_BACKEND, pid, int(port, 16))

@@ -136,6 +136,12 @@ class ConnectionBudget:
             for process_id in by_process.keys() - known:
                 del by_process[process_id]
 
+    def list_expired_pids(self) -> set[int]:
+        """Return the last reported backends of the gateways whose quotas have expired."""
+        records, now = self._table.records.values() if self._table else (), self._get_time()
+        expired_ids = (record.process_id for record in records if record.is_expired(now))
+        return {pid for item in expired_ids for pid in self._reported_pids.get(item, ())}
+
     def get_usage(self) -> ConnectionUsage | None:
         if not (self._table and self._table.records):
             return None
