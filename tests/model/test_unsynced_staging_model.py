@@ -61,6 +61,21 @@ def test_bad_disk_and_another_fault_harm_no_tenant(instance_count, events):
     assert find_violations(instance_count, events, checks_recovery=False) == []
 
 
+@pytest.mark.parametrize(
+    "events", ["power_loss", pytest.param("empty_disk, power_loss", marks=pytest.mark.extended)]
+)
+def test_erasure_by_a_majority_harms_no_tenant(events):
+    """The model does not clone an instance of another installation, so it checks no recovery."""
+    model = SyncModel(3, keeps_old_disks=False, checks_recovery=False, loses_peers=True)
+    assert search_schedule(model, parse_schedule("", events)).counterexample == []
+
+
+def test_search_finds_a_violation_if_a_durable_server_can_have_an_open_phase():
+    rules = [SyncRule.FINISH_AFTER_ALL_CLOSES]
+    model = SyncModel(3, rules, keeps_old_disks=False, checks_recovery=False, loses_peers=True)
+    assert search_schedule(model, parse_schedule("", "")).counterexample[-1] == ERASABLE_TENANT
+
+
 @pytest.mark.xfail(reason="O38", raises=AssertionError, strict=True)
 def test_three_instances_recover_from_a_replacement_and_a_power_loss():
     assert find_violations(3, "empty_disk, power_loss") == []

@@ -59,6 +59,7 @@ class Disk(NamedTuple):
     is_marked_damaged: bool = False
     is_verified: bool = True  # It has caught up since it became old.
     is_replaced: bool = False  # It has the next installation.
+    has_current_seal: bool = False  # only in the supervisor's memory
 
 
 class State(NamedTuple):
@@ -104,8 +105,15 @@ class SyncModel:
     event_kinds = ("power_loss", "empty_disk", "old_disk")
 
     def __init__(
-        self, instance_count, removed_rules=(), keeps_old_disks=True, checks_recovery=True
+        self,
+        instance_count,
+        removed_rules=(),
+        keeps_old_disks=True,
+        checks_recovery=True,
+        loses_peers=False,
     ):
+        """With `loses_peers`, a probe can miss one peer, and a running instance can seal itself."""
+        self._loses_peers = loses_peers
         self._checks_recovery = checks_recovery
         self._count = instance_count
         self._rules = set(SyncRule) - set(removed_rules)
@@ -182,8 +190,13 @@ class SyncModel:
             return
         yield from self._generate_faults(state, index)
         if disk.phase is SyncPhase.SEALED:
-            yield from self._generate_verdicts(state, index, list(map(build_status, peers)))
+            for count in range(len(peers) - self._loses_peers, len(peers) + 1):
+                for statuses in combinations(map(build_status, peers), count):
+                    yield from self._generate_verdicts(state, index, statuses)
             return
+        if self._loses_peers and disk.phase in (SyncPhase.UNSYNCED, SyncPhase.SYNCED):
+            sealed = seal_disk(disk)._replace(has_current_seal=True, is_marked_damaged=True)
+            yield "abandon", state.put(index, sealed)
         if any(peer.phase is SyncPhase.SEALED for peer in peers) and (
             may_seal(build_status(disk), SEALED_MARKER)
             or SyncRule.SEAL_NEEDS_OPEN_PHASE not in self._rules
@@ -213,7 +226,7 @@ class SyncModel:
 
     def _restart(self, disk):
         is_unsynced = disk.phase is SyncPhase.UNSYNCED
-        disk = disk._replace(is_corrupt=disk.is_corrupt or is_unsynced)
+        disk = disk._replace(is_corrupt=disk.is_corrupt or is_unsynced, has_current_seal=False)
         rule = (
             SyncRule.RESTART_SEALS_DAMAGED_DATA
             if is_unsynced
@@ -225,10 +238,10 @@ class SyncModel:
 
     def _generate_verdicts(self, state, index, statuses):
         disk = state.disks[index]
-        own, peer_count = build_status(disk).sync_marker, len(statuses)
+        own, peer_count = build_status(disk).sync_marker, self._count - 1
         if SyncRule.ERASURE_NEEDS_ALL_SEALS not in self._rules:
             statuses, peer_count = [], 0
-        verdict = judge_seal(own, statuses, peer_count)
+        verdict = judge_seal(own, statuses, peer_count, disk.has_current_seal)
         if verdict is SealVerdict.ERASE_SERVER:
             yield "erase", state.put(index, disk._replace(ledger=None, is_replaced=True))
         elif verdict is SealVerdict.KEEP_SERVER and (
@@ -236,7 +249,10 @@ class SyncModel:
             or all(has_sealed(status, own) for status in statuses)
         ):
             kept = Disk(None) if disk.is_marked_damaged else disk
-            yield "rejoin", state.put(index, kept._replace(phase=SyncPhase.DURABLE))
+            yield (
+                "rejoin",
+                state.put(index, kept._replace(phase=SyncPhase.DURABLE, has_current_seal=False)),
+            )
 
     def _handle_request(self, state, index, request):
         """Returns the state after a successful request, or None."""

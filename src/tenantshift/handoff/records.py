@@ -649,6 +649,8 @@ class ConversionFinished(BaseRecord, frozen=True):
 class UnsyncedEntered(BaseRecord, frozen=True):
     """Allows `fsync = off`, once in an incarnation. Without a prepare, no copy becomes active."""
 
+    keeps_fsync: bool = False  # until `FsyncDisabled`
+
     def check(self, state: LedgerState) -> None:
         if state.sync_state is not None:
             raise AlreadyAppliedError(f"the server has sync_state={state.sync_state}")
@@ -658,7 +660,20 @@ class UnsyncedEntered(BaseRecord, frozen=True):
             raise RefusedError("the server is sealed")
 
     def apply(self, state: LedgerState) -> None:
-        state.sync_state = SyncState.UNSYNCED
+        state.sync_state, state.keeps_fsync = SyncState.UNSYNCED, self.keeps_fsync
+
+
+class FsyncDisabled(BaseRecord, frozen=True):
+    """Precedes the first request to turn `fsync` off. The sync then needs every instance."""
+
+    def check(self, state: LedgerState) -> None:
+        if state.sync_state is not SyncState.UNSYNCED:
+            raise RefusedError(f"the server has sync_state={state.sync_state}, expected unsynced")
+        if not state.keeps_fsync:
+            raise AlreadyAppliedError("fsync may be off")
+
+    def apply(self, state: LedgerState) -> None:
+        state.keeps_fsync = False
 
 
 class SyncStarted(BaseRecord, frozen=True):
@@ -673,7 +688,7 @@ class SyncStarted(BaseRecord, frozen=True):
 
 
 class SyncFinished(BaseRecord, frozen=True):
-    """Every instance has synced its files, and has durably given up its right to erase them."""
+    """Every instance that may have run without `fsync` has synced, and has closed its phase."""
 
     def check(self, state: LedgerState) -> None:
         if state.sync_state is SyncState.DURABLE:
@@ -721,4 +736,5 @@ Record = (
     | UnsyncedEntered
     | SyncStarted
     | SyncFinished
+    | FsyncDisabled
 )

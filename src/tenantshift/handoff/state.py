@@ -78,6 +78,7 @@ class LedgerState(Struct):
     staged_exports: dict[str, StagedExport] = {}  # by tenant; never also in `exports`
     staged_size_bytes: int = 0  # total over `copies`: the part of `reserved` that is on the disk
     sync_state: SyncState | None = None  # None until the incarnation's only unsynced period
+    keeps_fsync: bool = False  # certainly no instance has been told to turn `fsync` off
 
     @property
     def is_unsynced(self) -> bool:

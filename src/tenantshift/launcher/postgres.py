@@ -1,8 +1,6 @@
 """The processes of PostgreSQL servers."""
 
 import itertools
-from collections.abc import Sequence
-from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -23,8 +21,6 @@ from tenantshift.protocol.postgres import (
     format_connection_url,
 )
 from tenantshift.protocol.types import DriverName
-
-ItemT = TypeVar("ItemT")
 
 
 def build_postgres_server(layout: Layout, server: ServerConfig) -> list[ProcessSpec]:
@@ -83,14 +79,6 @@ def list_instances(layout: Layout, server: ServerConfig) -> list[ProcessIdentity
     ]
 
 
-def start_at_first_primary(
-    layout: Layout, server: ServerConfig, items: Sequence[ItemT]
-) -> tuple[ItemT, ...]:
-    """Rotate `items`, which are by member, so that the initializing instance comes first."""
-    index = layout.first_primaries.get(server.name, 0)
-    return (*items[index:], *items[:index])
-
-
 def _format_parameters(parameters: Parameters) -> dict[str, str]:
     return {name: str(value) for name, value in parameters.items()}
 
@@ -128,10 +116,12 @@ def _build_instance(
     identity: ProcessIdentity,
     addresses: tuple[InstanceAddress, ...],
 ) -> ProcessSpec:
+    index = layout.first_primaries.get(server.name)
     settings = InstanceSettings(
         **layout.get_common_settings(identity),
         data_directory=str(layout.get_data_directory(identity)),
-        instances=start_at_first_primary(layout, server, addresses),
+        instances=addresses,
+        initializer=addresses[index].name if index else None,
         major_version=server.postgres_version,
         parameters=_format_parameters(layout.fleet.postgres.parameters),
         patroni=_build_patroni_settings(layout, server, identity),

@@ -44,7 +44,8 @@ def build_specs(directory, fleet, host="a1"):
 
 def list_primary_hosts(directory, fleet):
     _, specs = build_specs(directory, fleet)
-    names = (specs[f"{s.name}-postgres-2"].settings.instances[0].name for s in fleet.servers)
+    defaults = (f"{server.name}-postgres-0" for server in fleet.servers)
+    names = (specs[name].settings.initializer or name for name in defaults)
     return [specs[name].identity.host for name in names]
 
 

@@ -41,6 +41,8 @@ class DataFiles:
         self.eraser = DataEraser(directory)
         self.unlogged = UnloggedFiles(directory)
         self.has_invalid_control_file = False
+        self.is_initialized_by_quorum = False
+        """This process has initialized the data directory, without an answer from every peer."""
         self._marker = directory / "incomplete-copy"
         self._lock_file = directory / "copy.lock"
         self._source_file = directory / "copy-source.json"

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import shutil
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from tenantshift.postgres.instance.control_file import has_invalid_checksum
 from tenantshift.postgres.instance.data_files import DataFiles
@@ -44,6 +46,30 @@ REJOIN_DELAY_SECONDS = 10.0
 """How long an erased instance waits for the others' reinstallation, before it clones them."""
 
 
+def may_initialize(
+    settings: InstanceSettings,
+    own: Installation,
+    peers: Collection[InstanceStatus],
+    is_quorum_enough: bool,
+) -> bool:
+    """Return whether this empty instance is the only one that may create installation `own`.
+
+    Any two majorities share an instance, so a later attempt sees this one's `ended_incarnation`.
+    """
+    count = len(settings.instances)
+    is_superseded = any(
+        peer.installation.initializer
+        and peer.installation.ended_incarnation > own.ended_incarnation
+        for peer in peers
+    )
+    initializer = own.initializer or settings.initializer or settings.instances[0].name
+    if is_superseded or initializer != settings.name:
+        return False
+    empty_peers = [peer for peer in peers if peer.is_empty]
+    accepted_count = 1 + sum(p.installation == own and not p.copy_source for p in empty_peers)
+    return len(empty_peers) == count - 1 or (is_quorum_enough and accepted_count > count // 2)
+
+
 class DataPreparation:
     """`report_problem` receives the reason why a requested clone does not begin."""
 
@@ -79,7 +105,7 @@ class DataPreparation:
         """Return the server's system identifier, once this instance has data or can be cloned.
 
         Patroni clones a standby, whose files are removed only here, with PostgreSQL stopped and
-        after a new probe. An empty server is initialized only if no instance has data.
+        after a new probe. An empty server is initialized only if `may_initialize` allows it.
         """
         files, get_time = self._files, asyncio.get_running_loop().time
         rejoin_time = get_time() + REJOIN_DELAY_SECONDS
@@ -102,7 +128,7 @@ class DataPreparation:
         self._forget_data(source)
         files.tablespaces.mark_erasable(files.tablespaces.list_directories())
         files.eraser.start_erasure(files.pgdata)
-        files.has_invalid_control_file = False
+        files.has_invalid_control_file = files.is_initialized_by_quorum = False
         files.remove_marker()
         self._installations.store_installation(installation)
 
@@ -171,9 +197,8 @@ class DataPreparation:
                     status.installation, self._choose_source(status.installation, peers)
                 )
                 return status.system_identifier
-        first, *others = self._settings.instances
-        empty_peer_count = sum(status.is_empty for status in peers.values())
-        if first.name == self._settings.name and empty_peer_count == len(others):
+        is_quorum_enough = self._installations.quorum_installation == own
+        if may_initialize(self._settings, own, peers.values(), is_quorum_enough):
             if self._files.pgdata.exists():
                 raise RefusedError(
                     f"{self._files.pgdata} has no valid global/pg_control: restore or remove it"
@@ -211,3 +236,6 @@ class DataPreparation:
             write_service_file(self._files.only_copy_marker, "")
         staging.rename(self._files.pgdata)
         sync_directory(self._directory.path)
+        if (installation := self._installations.current).initializer:
+            self._files.is_initialized_by_quorum = True
+            self._installations.store_installation(replace(installation, initializer=None))

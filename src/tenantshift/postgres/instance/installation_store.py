@@ -27,6 +27,8 @@ class InstallationStore:
         self.current = Installation(0, settings.major_version)
         self.requested = self.current
         """The installation to reach. A reinstallation sets it before the data is erased."""
+        self.quorum_installation: Installation | None = None
+        """An installation that only a majority must accept. No old disk can restore this value."""
         self._settings = settings
         self._files = files
         self._path = files.directory / "installation.json"

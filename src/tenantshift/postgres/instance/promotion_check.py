@@ -192,6 +192,9 @@ class PromotionCheck:
         read_quorum_size = count_read_quorum(len(self._settings.instances))
         absent_count = len(self._settings.list_peers()) - len(peers)
         verdict = judge_promotion(own, address, peers.values(), read_quorum_size, absent_count)
+        is_new = self._guard.files.is_initialized_by_quorum and own.wal and own.wal.timeline == 1
+        if verdict is PromotionVerdict.UNDECIDED and is_new:  # No instance can have a commit.
+            return PromotionVerdict.APPROVED
         if verdict is PromotionVerdict.APPROVED and self._planned_restart.is_pending(own, peers):
             return PromotionVerdict.UNDECIDED
         return verdict

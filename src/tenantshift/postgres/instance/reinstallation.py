@@ -53,15 +53,19 @@ class Reinstaller:
         installation = request.installation
         if self._is_new_installation(installation):
             find_server_directory(installation.major_version)
-            await self._check_incarnation(request.incarnation or installation.ended_incarnation)
+            await self._check_incarnation(request)
             self.request_installation(installation)
+        if installation.initializer == self._settings.name:
+            self._installations.quorum_installation = installation
         status = await self._read_status()
         return (
             status if self._files.eraser.is_finished else msgspec.structs.replace(status, wal=None)
         )
 
-    async def _check_incarnation(self, ended_incarnation: int) -> None:
+    async def _check_incarnation(self, request: ReinstallInstance) -> None:
         """A later incarnation may have tenants, whatever installation.json says."""
+        number = request.installation.ended_incarnation
+        ended_incarnation = request.incarnation or number
         if not self._files.read_system_identifier():
             return
         try:
@@ -69,7 +73,7 @@ class Reinstaller:
         except UnavailableError:
             # An instance that cannot start relies on the checks of all the others.
             erased_count = sum(
-                peer.is_empty and peer.installation.ended_incarnation == ended_incarnation
+                peer.is_empty and peer.installation.ended_incarnation == number
                 for peer in (await self._probe_peers()).values()
             )
             if erased_count < max(len(self._settings.list_peers()), 1):
@@ -92,8 +96,8 @@ class Reinstaller:
             self._restart_instance()
 
     def find_missed_installation(self, peers: PeerStatuses) -> Installation | None:
-        """A server is initialized only once every instance is empty. So if a majority, or the
-        only peer, runs a later installation, this disk is from before that rebuild.
+        """If a majority, or the only peer, runs a later installation, this disk is from before
+        that rebuild. It is an old one, or its instance was absent.
         """
         installations = [
             peer.installation

@@ -24,12 +24,15 @@ class PatroniSettings(Struct, frozen=True):
 
 
 class InstanceSettings(ProcessSettings, frozen=True, kw_only=True):
-    """Runs one PostgreSQL instance. The first of `instances` initializes a new server."""
+    """Runs one PostgreSQL instance."""
 
     data_directory: str
     instances: Annotated[
         tuple[InstanceAddress, ...], Meta(description="JSON list of the server's instances")
     ]
+    initializer: Annotated[
+        str | None, Meta(description="initializes a new server; default: the first of --instances")
+    ] = None
     major_version: Annotated[
         int | None, Meta(description="for a new data directory; default: the oldest installed")
     ] = None
@@ -63,6 +66,7 @@ class Installation(Struct, frozen=True):
     ended_incarnation: int  # the incarnation whose rebuild replaced the previous installation
     major_version: int | None
     format_version: int = FORMAT_VERSION
+    initializer: str | None = None  # overrides that setting until the data directory exists
 
     def satisfies_request(self, requested: "Installation") -> bool:
         return self.ended_incarnation == requested.ended_incarnation and (

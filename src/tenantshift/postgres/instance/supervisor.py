@@ -160,7 +160,10 @@ class Supervisor:
     async def _run_instance(self) -> None:
         await self._disk_watchdog.wait_for_disk()
         await self.sync_recovery.resolve_open_phase()
-        async with _run_monitors(self.sync_control.monitor_instance(self._restart_instance)):
+        async with _run_monitors(
+            self.sync_control.monitor_instance(self._restart_instance),
+            self.sync_recovery.monitor_peers(self.sync_control.has_disabled_fsync),
+        ):
             await self._start_instance()
 
     async def _start_instance(self) -> None:
@@ -268,9 +271,7 @@ class Supervisor:
         )
         if status.is_only_copy and any(peer.system_identifier for peer in peers.values()):
             self._files.only_copy_marker.unlink(missing_ok=True)
-        if not status.is_ready and (
-            installation := self.reinstaller.find_missed_installation(peers)
-        ):
+        if installation := self.reinstaller.find_missed_installation(peers):
             find_server_directory(installation.major_version)
             self.reinstaller.request_installation(installation)
         elif self._files.has_interrupted_copy():

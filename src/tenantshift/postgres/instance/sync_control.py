@@ -97,6 +97,10 @@ class SyncControl:
             self._jobs = self._postmaster = None
             self._close_file_systems()
 
+    def has_disabled_fsync(self) -> bool:
+        """Return whether the running postmaster has had `fsync` off, and its phase is open."""
+        return bool(self._postmaster and self._markers.phase and self._markers.phase.is_open)
+
     def _identify_postmaster(self) -> list[bytes] | None:
         """Return the PID, directory and start time of the running postmaster."""
         with contextlib.suppress(FileNotFoundError):

@@ -63,6 +63,7 @@ logger = structlog.get_logger()
 
 async def _write_back_files(parameters: Mapping[str, Any]) -> None:
     """Write an instance's files in one pass, so that its next checkpoint finds them clean."""
+    parameters = {**parameters, "target_session_attrs": "any"}
     try:
         async with connect_with_timeout(parameters, WRITE_BACK_TIMEOUT_SECONDS) as session:
             await session.execute("COPY (SELECT WHERE false) TO PROGRAM 'sync -f .'")
@@ -106,16 +107,23 @@ class ServerSync:
         if self._state is None:
             if names := await list_unmanaged_data(self._server, self._driver.names):
                 raise RefusedError(describe_unmanaged_data(command.server, names))
-            await self._commit(records.UnsyncedEntered(catalog=command.catalog))
+            await self._commit(records.UnsyncedEntered(keeps_fsync=True, catalog=command.catalog))
         may_disable_fsync = command.may_disable_fsync and self._instance_addresses
         if self._state is SyncState.UNSYNCED and may_disable_fsync:
             try:
-                for phase in (SyncPhase.RECORDED, SyncPhase.UNSYNCED):
-                    await self._refuse_irreplaceable_data(command)
-                    await self._advance_instances(phase)
+                await self._disable_fsync(command)
             except TenantshiftError as error:  # The copies are staged all the same.
                 logger.warning("fsync_stays_on", reason=str(error))
         return self._state is SyncState.UNSYNCED
+
+    async def _disable_fsync(self, command: EnterUnsynced) -> None:
+        if (standbys := self._driver.standbys.state).is_degraded:
+            raise RefusedError(standbys.describe_shortfall(command.server))
+        await self._refuse_irreplaceable_data(command)
+        await self._advance_instances(SyncPhase.RECORDED)
+        await self._refuse_irreplaceable_data(command)
+        await self._commit(records.FsyncDisabled())
+        await self._advance_instances(SyncPhase.UNSYNCED)
 
     async def make_durable(self, command: MakeDurable) -> bool:
         await self._commit(records.SyncStarted(catalog=command.catalog))
@@ -182,8 +190,25 @@ class ServerSync:
         elif self._server.capabilities.is_superuser:
             hosts = [self._host.parameters, *self._host.other_hosts.values()]
             await gather_all(map(_write_back_files, hosts))
-        await self._advance_instances(SyncPhase.SYNCED, lsn)
-        await self._advance_instances(SyncPhase.DURABLE)
+        if self._driver.ledger.state.keeps_fsync and self._driver.standbys.state.is_degraded:
+            await self._close_live_instances()
+        else:
+            await self._advance_instances(SyncPhase.SYNCED, lsn)
+            await self._advance_instances(SyncPhase.DURABLE)
+
+    async def _close_live_instances(self) -> None:
+        """An absent instance has intact files. Without a damaged peer, it never erases them."""
+        request = AdvanceSyncPhase(self._incarnation, SyncPhase.DURABLE)
+        calls = (
+            self._network.call(address, request, REPLY_TIMEOUT_SECONDS)
+            for address in self._instance_addresses.values()
+        )
+        await asyncio.gather(*calls, return_exceptions=True)
+        deadline = time.monotonic() + REPLY_TIMEOUT_SECONDS
+        while phase := await self._read_open_phase():  # It makes transactions read-only.
+            if time.monotonic() > deadline:
+                raise UnavailableError(f"the primary is still {phase}")
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _advance_instances(self, phase: SyncPhase, checkpoint_lsn: int = 0) -> None:
         request = AdvanceSyncPhase(self._incarnation, phase, checkpoint_lsn)
