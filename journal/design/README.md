@@ -55,6 +55,7 @@
 - [The HTTP server of the data API](data-api-http-server.md)
 - [Data tokens for one tenant](tenant-tokens.md)
 - [The launcher and the command line](launcher-and-command-line.md)
+- [Zones](zones.md)
 
 ## PostgreSQL
 
@@ -95,6 +96,7 @@
 - [The gateway's speed](gateway-speed.md)
 - [A cancelled commit through PgBouncer](cancelled-commits.md)
 - [Servers whose promotion can lose commits](durability.md)
+- [Moves and conversions without one zone](moves-on-a-quorum.md)
 - [A move must not leave a tenant outside the WAL archive](wal-archiving.md)
 - [A tenant's own statements and the file budget](file-budget.md)
 - [Assumptions about PostgreSQL, libpq and PgBouncer](postgres-assumptions.md)

@@ -27,6 +27,8 @@ The phases of steps 3, 4 and 6 are open. An instance that restarts in one seals 
 - If all are sealed and none had `fsync` off, they close their phases and start.
 - If a peer cannot seal, the sealed disk may be an old one. It closes its phase, and is first erased if it had `fsync` off.
 
+A [later entry](moves-on-a-quorum.md#staging) covers an absent instance.
+
 Each incarnation has one such period, so the phases only advance, and no request needs a revision.
 
 ## Details that the rule depends on

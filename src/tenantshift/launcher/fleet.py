@@ -248,7 +248,7 @@ class ServerDefaults(Section, frozen=True, kw_only=True):
     ] = _DEFAULT_LIMITS.load_weight
     standby_count: Annotated[
         Count | None,
-        describe_key("PostgreSQL standbys that a cutover needs. Default: the most seen or listed."),
+        describe_key("PostgreSQL standbys that a cutover needs. Default: all, or a quorum."),
     ] = None
     durability: Annotated[
         Durability,
