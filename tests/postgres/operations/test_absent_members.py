@@ -3,8 +3,10 @@
 import pytest
 
 from tenantshift.verification.faults.lost_hosts import list_zone_processes, lose_hosts
+from tenantshift.verification.polling import wait_until
 from tests.postgres.failover.test_lost_zones import check_acknowledged_writes, create_zonal_cluster
 from tests.postgres.failover.test_partitions import network_namespace  # noqa: F401
+from tests.postgres.instance.test_unsynced_state import TARGET, enter_unsynced, run_cluster
 from tests.postgres.operations.test_chains import BEFORE_SYNC
 from tests.postgres.operations.test_rebuild import NEWER_VERSION, UPGRADE
 from tests.postgres.support.connections import (
@@ -15,7 +17,7 @@ from tests.postgres.support.connections import (
     wait_for_problem,
     wait_for_standbys,
 )
-from tests.postgres.support.unsynced import read_fsync_settings
+from tests.postgres.support.unsynced import read_fsync_settings, request_durable
 
 pytestmark = pytest.mark.usefixtures("network_namespace")
 
@@ -82,3 +84,15 @@ def test_campaign_that_starts_without_a_zone_stages_with_fsync_on(cluster, index
         operation.assert_ends_in("succeeded")
 
     assert_members_are_converted(cluster, tenant)
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="O40", raises=TimeoutError)
+def test_sync_ends_without_an_instance_that_is_lost_in_its_last_step(create_cluster):
+    with run_cluster(create_cluster, replica_count=3) as cluster:
+        enter_unsynced(cluster)
+        failpoint = cluster.arm_failpoint("instance.before_durable")
+        request_durable(cluster, TARGET)
+        failpoint.wait_until_hit()
+
+        wait_until(lambda: cluster.get_servers()[TARGET]["sync_state"] == "durable", "it ends", 60)
