@@ -7,7 +7,7 @@ from msgspec import Struct
 from tenantshift.protocol.errors import BudgetExceededError, FailureCause
 
 
-class StandbyState(Struct, frozen=True):
+class StandbyCount(Struct, frozen=True):
     """A PostgreSQL server's standbys. See journal/design/moves-on-a-quorum.md."""
 
     live_count: int
@@ -41,7 +41,7 @@ class ServerResources(Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_disk_exhausted: bool = False  # running imports must end
     max_moves: int | None = None  # inbound plus outbound, by free connections
     max_streams: int | None = None  # outbound, by replication slots and WAL senders
-    standbys: StandbyState | None = None  # only from a leading PostgreSQL agent
+    standbys: StandbyCount | None = None  # only from a leading PostgreSQL agent
 
     @property
     def live_standby_count(self) -> int | None:

@@ -13,7 +13,7 @@ from tenantshift.postgres.instance.settings import (
 )
 from tenantshift.postgres.instance.sync_recovery import SealVerdict, judge_seal
 from tenantshift.postgres.state.sync_phases import SyncMarker, SyncPhase
-from tenantshift.protocol.resources import StandbyState
+from tenantshift.protocol.resources import StandbyCount
 
 BY_QUORUM = Installation(2, 18, initializer="b")
 EMPTY = InstanceStatus(BY_QUORUM, None, None)
@@ -24,13 +24,13 @@ SEALED_PEER = InstanceStatus(Installation(0, None), 7, None, sync_marker=SEAL)
 @pytest.mark.parametrize(
     ("target", "source_count", "expected"),
     [
-        (StandbyState(2, 2), None, True),
-        (StandbyState(0, 0), 2, True),
-        (StandbyState(1, 2, has_quorum=True), 1, True),
-        (StandbyState(1, 2, has_quorum=True), 0, True),
-        (StandbyState(1, 2, has_quorum=True), 2, False),
-        (StandbyState(1, 2, has_quorum=True), None, False),
-        (StandbyState(1, 2, has_quorum=False), 1, False),
+        (StandbyCount(2, 2), None, True),
+        (StandbyCount(0, 0), 2, True),
+        (StandbyCount(1, 2, has_quorum=True), 1, True),
+        (StandbyCount(1, 2, has_quorum=True), 0, True),
+        (StandbyCount(1, 2, has_quorum=True), 2, False),
+        (StandbyCount(1, 2, has_quorum=True), None, False),
+        (StandbyCount(1, 2, has_quorum=False), 1, False),
     ],
 )
 def test_degraded_target_needs_its_quorum_and_the_standbys_of_the_source(

@@ -20,7 +20,7 @@ from tenantshift.planner.failures import FailurePolicy
 from tenantshift.planner.fleet import FleetArrays, Server
 from tenantshift.planner.placement import place_new_tenants
 from tenantshift.protocol.drivers import DRIVERS
-from tenantshift.protocol.resources import StandbyState
+from tenantshift.protocol.resources import StandbyCount
 from tenantshift.protocol.types import DriverName, Footprint, ServerState
 
 
@@ -104,7 +104,7 @@ class ReportedFleet:
         self._expiry_times: dict[str, float] = {}  # of each server's earliest heartbeat
         self._outdated = dict.fromkeys(view.servers)
         self._avoided: set[str] = set()
-        self._standbys: dict[str, StandbyState] = {}
+        self._standbys: dict[str, StandbyCount] = {}
         self._overheads: dict[str, tuple[int, int]] = {}
         self._typical_overhead = (0, 0)
         self._heartbeat_count = view.heartbeats.received_count

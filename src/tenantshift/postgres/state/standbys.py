@@ -13,7 +13,7 @@ from tenantshift.postgres.state.wal_archive import WalArchiveMonitor
 from tenantshift.protocol.errors import MoveWaitingError
 from tenantshift.protocol.postgres import ConfirmStandbys
 from tenantshift.protocol.problems import STANDBY_MISSING, Problem
-from tenantshift.protocol.resources import StandbyState
+from tenantshift.protocol.resources import StandbyCount
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import ServerEndpoint, ServerLimits
 
@@ -75,7 +75,7 @@ class StandbyMonitor:
         self._problems = problems
         self._get_stored_limits = get_limits
         self._remembered_count = 0
-        self.state = StandbyState(0, 0)
+        self.state = StandbyCount(0, 0)
         """The result of the latest periodic count."""
         self.archive = WalArchiveMonitor(name, server, problems)
         """The server's other copy of its WAL."""
@@ -107,7 +107,7 @@ class StandbyMonitor:
             await self._server.execute(f"INSERT INTO tenantshift.standby_counts VALUES ({count})")
             self._remembered_count = count
         has_quorum = count < self.required_count and await self._has_quorum()
-        self._set_state(StandbyState(count, self.required_count, has_quorum))
+        self._set_state(StandbyCount(count, self.required_count, has_quorum))
         problem = None
         if self.required_count or count:
             problem = await find_durability_problem(self._server, self._name)
@@ -136,7 +136,7 @@ class StandbyMonitor:
             if state.is_degraded and not state.has_quorum:
                 raise MoveWaitingError(state.describe_shortfall(self._name))
 
-    async def _confirm_standbys(self) -> StandbyState:
+    async def _confirm_standbys(self) -> StandbyCount:
         """A silent standby must be disconnected first, or it would prolong the write pause."""
         required_count = self.required_count
         count = await self._count_confirmations(required_count) if required_count else 0
@@ -145,7 +145,7 @@ class StandbyMonitor:
             and count >= await count_streaming_standbys(self._server)
             and await self._has_quorum()
         )
-        return StandbyState(count, required_count, has_quorum)
+        return StandbyCount(count, required_count, has_quorum)
 
     async def _has_quorum(self) -> bool:
         """Return False if an operator has set `standby_count`, which is then a minimum."""
@@ -183,7 +183,7 @@ class StandbyMonitor:
                 return int(count)
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    def _set_state(self, state: StandbyState) -> None:
+    def _set_state(self, state: StandbyCount) -> None:
         self.state = state
         next_step = "start or repair the standby"
         if not state.has_quorum:
