@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 
 from tenantshift.catalog.etcd.settings import MEMBER_COUNT
 from tenantshift.orchestrator.core.settings import OrchestratorSettings
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.postgres import Finding
 from tenantshift.protocol.types import DriverName
 
@@ -34,7 +35,7 @@ def check_server_zones(driver: DriverName, zones: Sequence[str]) -> Finding | No
         "half of its members in each, and drain this one"
     )
     findings = list(_check_group("members", zones, True, fix))
-    if driver is DriverName.POSTGRES:
+    if DRIVERS[driver].agent_count:
         findings += _check_group("etcd members", zones[:MEMBER_COUNT], True, fix)
     return next(iter(findings), None)
 
