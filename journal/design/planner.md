@@ -110,3 +110,25 @@ are now ignored (0 of 30). Acting whenever the measured load is outside 10% brou
 Eight hot tenants on servers at 90% of unequal budgets are spread in 12 moves, to a peak of 1.05. At 96% the peak stays
 at 1.86; letting a swap pass the soft limit gave 1.59, but 71 moves instead of 43 for three tenants hotter than a share.
 A price per move and a larger minimum gain per swap brought that back only to 54 and 58, so none of the three was kept.
+
+## Hot tenants, and a price for each move
+
+A fleet with a few tenants hotter than a share made 5 to 26 more moves after its rebalance. Generated fleets of 3 to 9 servers, with up to four such tenants
+and the Poisson error of a 60 s measurement, showed three causes:
+
+- A tenant that exceeds a share raises the band of its server. When the search moved one, the band stayed behind, so the next plan saw other bands.
+- Where no placement is balanced, `rebalance` weighed overload 64 times and the continuous rebalancer 8 times. Each undid the other's trade between load and files.
+- Any gain in files was accepted, whatever number of moves it took.
+
+| Version, 48 fleets | Fleets with later moves: continuous, `rebalance`, refill | Those moves | Busiest server over the best possible, mean | Worst file deviation, mean |
+|---|---|---|---|---|
+| Before | 12, 18, 35 | 597 | 5.0% | 16% |
+| Bands follow the tenants; a price per move; a refill after chains has no margins | 7, 7, 9 | 202 | 5.5% | 14% |
+| The search also continues from its best unbalanced result | 7, 5, 7 | 180 | 5.6% | 14% |
+| All policies also rank unbalanced results by one penalty (chosen) | 2, 4, 1 | 52 | 5.7% | 11% |
+
+A first price counted overload like any other deviation, and refused to lower a peak of 1.3. With the common band at 5% instead of 7% above the share, noise crossed it
+more often: 14 of 100 new fleets moved tenants in a second `rebalance`, instead of 7. Those that remain mostly find a better placement that the first search had missed.
+
+A small, nearly full fleet had needed 137 moves for 32 tenants. That did not reproduce in the simulated region: 36 generated fleets without a spare, with up to 102% of the
+capacity that one drain allows, took 1.4 to 2.0 moves per tenant.

@@ -14,6 +14,7 @@ from tenantshift.planner.fleet import (
     Mask,
     PlannedMove,
     TenantInventory,
+    find_column_maxima,
 )
 from tenantshift.planner.steps import Inventories, Planning
 
@@ -51,10 +52,12 @@ class Assignment:
         self._soft_file_limits = file_budgets * max(SOFT_LIMIT_FRACTION, (1 + mean_use) / 2)
         self.usage = fleet.usage.copy()
         self.demand = np.empty((max_tenant_count, RESOURCE_COUNT))
-        self.origins = np.empty(max_tenant_count, dtype=np.intp)
-        self.locations = np.empty(max_tenant_count, dtype=np.intp)
+        self.origins = np.zeros(max_tenant_count, dtype=np.intp)
+        self.locations = np.zeros(max_tenant_count, dtype=np.intp)
         self.tenants_by_server: list[Indexes] = [np.empty(0, dtype=np.intp) for _ in fleet.names]
         self.undo_log: list[tuple[int, int]] = []
+        self._largest_demand = np.zeros_like(self.usage)  # before any assignment
+        self._largest_immovable_demand = np.zeros_like(self.usage)
 
     def add_inventories(self, inventories: Inventories) -> Planning[None]:
         for name, inventory in inventories.items():
@@ -63,8 +66,12 @@ class Assignment:
 
     def _add_inventory(self, server: int, inventory: TenantInventory) -> None:
         names, demand = inventory.names, inventory.demand
+        self._largest_demand[server] = find_column_maxima(demand)
         if not self._immovable.isdisjoint(names):
             movable = [index for index, name in enumerate(names) if name not in self._immovable]
+            self._largest_immovable_demand[server] = find_column_maxima(
+                np.delete(demand, movable, 0)
+            )
             names, demand = [names[index] for index in movable], demand[movable]
         tenants = np.arange(len(self._names), len(self._names) + len(names))
         self._names.extend(names)
@@ -92,6 +99,16 @@ class Assignment:
     def compute_total_cost(self) -> float:
         return float((self.demand[self.list_moved_tenants()] @ self._cost_weights).sum())
 
+    def find_largest_demand(self) -> Floats:
+        """Like `FleetArrays.find_largest_demand`, with the tenants where they are assigned."""
+        largest_demand, moved = self._largest_demand.copy(), self.list_moved_tenants()
+        for server in {*self.origins[moved].tolist(), *self.locations[moved].tolist()}:
+            largest_demand[server] = np.maximum(
+                self._largest_immovable_demand[server],
+                find_column_maxima(self.demand[self.tenants_by_server[server]]),
+            )
+        return largest_demand
+
     def check_constraints(self, tenants: Indexes, targets: Indexes, demand: Floats) -> Mask:
         """Return, per row, whether `demand` fits on the target, and its labels and version do."""
         is_allowed: Mask = np.asarray((demand <= self._free_capacity[targets]).all(axis=1))
@@ -111,6 +128,10 @@ class Assignment:
         """Undo every assignment made since `undo_log` had `log_length` entries."""
         while len(self.undo_log) > log_length:
             self._set_location(*self.undo_log.pop())
+
+    def restore_locations(self, locations: Indexes) -> None:
+        for tenant in np.flatnonzero(self.locations != locations).tolist():
+            self.assign_tenant(tenant, int(locations[tenant]))
 
     def list_moved_tenants(self) -> list[int]:
         """Return the tenants that are not on their origin, most expensive first."""

@@ -29,8 +29,12 @@ _MAX_STEP_COUNT = 2_000
 SMALL_ROUND_MOVE_COUNT = 500
 MAX_SMALL_ROUNDS = 2
 _DONOR_COUNT = 32
+_MAX_PASS_COUNT = 4
+_MIN_PASS_GAIN = 0.02
 _MIN_SECONDARY_GAIN = 0.15  # of a server's mean bytes or tenant count
 _MAX_RESTART_TENANT_COUNT = 1_000
+MOVE_PRICE = 0.4
+_BALANCE_GAIN = 0.2  # pays for moving half a server's tenants
 # What an average tenant's files, bytes and write pause each add to the cost of its move.
 _DISRUPTION_COSTS = np.array([0.0, 0.1, 1.0, 3.0])
 # A refill must copy the same files whichever tenants it takes, so it prefers few moves and bytes.
@@ -48,11 +52,14 @@ class BalancePolicy:
     `load_error_factor` times the square root of a server's load is the error of that measurement. A
     plan whose gain lies within that error is discarded too.
 
-    So is one that leaves the fleet unbalanced, unless it removes `min_unbalanced_gain` of a mean
-    share from the deviations in load and files.
+    A plan that leaves the fleet unbalanced must remove `min_unbalanced_gain` of a mean share from
+    the deviations in load and files. Any plan must reduce the common penalty by `move_price` for
+    each mean server's number of tenants that it moves. Otherwise each new measurement would lead to
+    another local minimum.
 
     With few tenants the search often ends in a local minimum. It then runs once for each of
-    `overload_weights`, and the most balanced result wins, or among equals the cheapest.
+    `overload_weights`, and the most balanced result wins, or among equals the cheapest. If that is
+    unbalanced, the search continues from it.
     """
 
     trigger: Tolerance
@@ -61,11 +68,15 @@ class BalancePolicy:
     is_time_critical: bool = False
     load_error_factor: float = 0.0
     min_unbalanced_gain: float = 0.0
+    move_price: float = 0.0
     overload_weights: tuple[float, ...] = (DEFAULT_OVERLOAD_WEIGHT, 1.0, 3.0, 64.0)
 
 
 # The definition of a balanced fleet. No policy gives this up for a tighter goal of its own.
 BALANCED_TOLERANCE = Tolerance(above=(0.1, 0.1, inf, inf), below=(0.1, 0.1, inf, inf))
+# Each policy with a `move_price` judges an unbalanced fleet by these bands, so that none
+# undoes the moves of another.
+_COMMON_TOLERANCE = Tolerance(above=(0.07, 0.1, inf, inf), below=(0.1, 0.1, inf, inf))
 
 REBALANCE_POLICY = BalancePolicy(
     trigger=Tolerance(above=(0.05, 0.1, 0.5, 0.5), below=(0.1, 0.1, inf, 0.5)),
@@ -73,10 +84,12 @@ REBALANCE_POLICY = BalancePolicy(
 )
 # The error is three standard deviations of a Poisson rate that is averaged over 60 s. The goal
 # leaves a margin for it, so that the offered load is balanced too.
+_LOAD_ERROR_FACTOR = 0.39
 MEASURED_REBALANCE_POLICY = replace(
     REBALANCE_POLICY,
     goal=replace(REBALANCE_POLICY.goal, below=(0.06, 0.095, inf, 0.4)),
-    load_error_factor=0.39,
+    load_error_factor=_LOAD_ERROR_FACTOR,
+    move_price=MOVE_PRICE,
 )
 # A refill is on the critical path of a rebuild, so it corrects only load and files. Its load
 # band leaves a margin for the error of the measured request rates.
@@ -84,6 +97,11 @@ REFILL_POLICY = BalancePolicy(
     trigger=Tolerance((0.09, 0.1, inf, inf), (0.09, 0.1, inf, inf), load_noise_factor=0.3),
     goal=Tolerance((0.08, 0.09, inf, inf), (0.08, 0.09, inf, inf), load_noise_factor=0.65),
     is_time_critical=True,
+    move_price=MOVE_PRICE,
+)
+# Chains keep each server's tenants together, so a fleet that was balanced needs no margins.
+SPARE_REFILL_POLICY = replace(
+    REFILL_POLICY, trigger=BALANCED_TOLERANCE, load_error_factor=_LOAD_ERROR_FACTOR
 )
 # Where whole tenants allow no balance, each further round would exchange some for a small gain.
 REPEATED_REFILL_POLICY = replace(REFILL_POLICY, min_unbalanced_gain=0.5)
@@ -93,6 +111,10 @@ REPEATED_REFILL_POLICY = replace(REFILL_POLICY, min_unbalanced_gain=0.5)
 class CampaignServers:
     affected: Collection[str]  # rebuilt by the campaign, or a target of its drains
     returning: Collection[str]  # still draining or converting; their share is left for them
+
+
+def choose_refill_policy(spare_count: int) -> BalancePolicy:
+    return SPARE_REFILL_POLICY if spare_count else REFILL_POLICY
 
 
 def plan_balance(
@@ -110,65 +132,95 @@ def plan_balance(
     if not _compute_penalties(fleet, trigger, fleet.usage)[scope].any():
         return Plan([])
     inventories = yield fleet.list_names(_select_sources(fleet, trigger, scope))
-    largest_demand = np.zeros_like(fleet.usage)
-    for name, inventory in inventories.items():
-        largest_demand += fleet.find_largest_demand({name: inventory})
-        yield ()
     tenant_count = sum(len(inventory.names) for inventory in inventories.values())
-    weights = policy.overload_weights[: None if tenant_count <= _MAX_RESTART_TENANT_COUNT else 1]
-    trigger = Bands(fleet, members, policy.trigger, largest_demand, max(weights))
+    is_small = tenant_count <= _MAX_RESTART_TENANT_COUNT
+    weights = policy.overload_weights[: None if is_small else 1]
     is_selected = scope if filled is None else fleet.build_mask(filled)
-    is_triggered = _compute_penalties(fleet, trigger, fleet.usage) > 0
     sources = fleet.build_mask(inventories)
     targets = fleet.is_active & fleet.has_inbound_slots & ~fleet.is_avoided & is_selected
     targets &= ~fleet.is_reserved
     cost_weights = _compute_cost_weights(fleet, policy)
-    assignments = [Assignment(fleet, constraints, cost_weights, tenant_count) for _ in weights]
-    for assignment, weight in zip(assignments, weights, strict=True):
-        yield from assignment.add_inventories(inventories)
-        goal = Bands(fleet, members, policy.goal, largest_demand, weight)
-        if campaign and campaign.returning:
-            # The donors' excess load is for the returning servers, and must not go to these.
-            goal.upper[~is_selected, LOAD] = inf
-        search = BalanceSearch(assignment, goal, sources, targets, _MAX_STEP_COUNT)
-        yield from search.correct_servers(is_selected & is_triggered)
-        yield from search.remove_unnecessary_moves()
-    balanced = Bands(fleet, members, BALANCED_TOLERANCE)
-    best = _select_assignment(fleet, assignments, balanced, trigger, policy.min_gain)
-    if best is None or _is_gain_within_error(fleet, best.usage, trigger, policy):
-        return Plan([])
-    before, after = (_sum_deviations(fleet, balanced, item) for item in (fleet.usage, best.usage))
-    if policy.min_unbalanced_gain and after and before - after < policy.min_unbalanced_gain:
-        return Plan([])
-    return Plan(best.build_moves())
+
+    assignment = Assignment(fleet, constraints, cost_weights, tenant_count)
+    yield from assignment.add_inventories(inventories)
+
+    def assess_assignment() -> _Assessment:
+        return _Assessment(fleet, assignment, members, policy, max(weights))
+
+    before = best = assess_assignment()
+    for _ in range(_MAX_PASS_COUNT if is_small else 1):
+        start = best
+        for weight in weights:
+            goal = Bands(fleet, members, policy.goal, start.largest_demand, weight)
+            if campaign and campaign.returning:
+                # The donors' excess load is for the returning servers, and must not go to these.
+                goal.upper[~is_selected, LOAD] = inf
+            search = BalanceSearch(assignment, goal, sources, targets, _MAX_STEP_COUNT)
+            yield from search.correct_servers(is_selected & (start.penalties > 0))
+            yield from search.remove_unnecessary_moves()
+            best = min(best, assess_assignment(), key=lambda result: (result.rank(), result.cost))
+            assignment.restore_locations(start.locations)
+        assignment.restore_locations(best.locations)
+        if best.is_balanced or best.common_penalty > start.common_penalty - _MIN_PASS_GAIN:
+            break
+    moves = assignment.build_moves()
+    return Plan(moves if _is_worthwhile(before, best, len(moves), policy) else [])
 
 
-def _sum_deviations(fleet: FleetArrays, bands: Bands, usage: Floats) -> float:
-    """Return the active servers' distances from `bands`, in units of a mean share."""
-    distances = np.maximum(np.maximum(usage - bands.upper, bands.lower - usage), 0) / bands.scale
-    return float(distances[fleet.is_active].sum())
+class _Assessment:
+    """The current state of an assignment. Its bands allow for tenants that exceed a share."""
+
+    def __init__(
+        self,
+        fleet: FleetArrays,
+        assignment: Assignment,
+        members: Mask,
+        policy: BalancePolicy,
+        overload_weight: float,
+    ) -> None:
+        usage, largest_demand = assignment.usage, assignment.find_largest_demand()
+        self.largest_demand = largest_demand
+        self.locations = assignment.locations.copy()
+        self.cost = assignment.compute_total_cost()
+        bands = Bands(fleet, members, policy.trigger, largest_demand, overload_weight)
+        self.scale = bands.scale
+        self.penalties = _compute_penalties(fleet, bands, usage)
+        self.distances = bands.compute_distances(usage)[fleet.is_active]
+        balanced = Bands(fleet, members, BALANCED_TOLERANCE, largest_demand)
+        deviations = balanced.compute_distances(usage)[fleet.is_active] / self.scale
+        self.deviation = float(deviations.sum())
+        """The distance from balance, in units of a mean share."""
+        self.is_balanced = not self.deviation
+        common = Bands(fleet, members, _COMMON_TOLERANCE, largest_demand)
+        self.common_penalty = float(_compute_penalties(fleet, common, usage).sum())
+        uses_common = policy.move_price and not self.is_balanced
+        self._ranked_penalty = self.common_penalty if uses_common else float(self.penalties.sum())
+
+    def rank(self, required_gain: float = 0.0) -> tuple[bool, float]:
+        """A lower value is better: first a balanced fleet, then the lowest penalty."""
+        return not self.is_balanced, round(self._ranked_penalty - required_gain, 6)
 
 
-def _is_gain_within_error(
-    fleet: FleetArrays, usage: Floats, trigger: Bands, policy: BalancePolicy
+def _is_worthwhile(
+    before: _Assessment, after: _Assessment, move_count: int, policy: BalancePolicy
 ) -> bool:
-    """Whether `usage` corrects no files, and load only within the error of its measurement.
-
-    Bytes and tenant counts have wide bands, so a small gain in them does not count either.
-    """
-    if not policy.load_error_factor:
+    if after.rank() >= before.rank(policy.min_gain):
         return False
-    before, after = (
-        np.maximum(np.maximum(item - trigger.upper, trigger.lower - item), 0)[fleet.is_active]
-        for item in (fleet.usage, usage)
-    )
-    gains = before.max(axis=0, initial=0) - after.max(axis=0, initial=0)
-    error = policy.load_error_factor * np.sqrt(trigger.scale[LOAD])
-    total_gains = before.sum(axis=0) - after.sum(axis=0)
-    return bool(
-        gains[LOAD] <= error
-        and total_gains[FILES] <= 0
-        and (total_gains <= _MIN_SECONDARY_GAIN * trigger.scale)[BYTES:].all()
+    gains = before.distances.sum(axis=0) - after.distances.sum(axis=0)
+    # Bytes and tenant counts have wide bands, so a small gain in them does not count.
+    has_secondary_gain = (gains > _MIN_SECONDARY_GAIN * before.scale)[BYTES:].any()
+    if policy.load_error_factor and gains[FILES] <= 0 and not has_secondary_gain:
+        load_gain = before.distances[:, LOAD].max() - after.distances[:, LOAD].max()
+        if load_gain <= policy.load_error_factor * np.sqrt(before.scale[LOAD]):
+            return False
+    if after.is_balanced and has_secondary_gain:
+        return True
+    gain = before.common_penalty - after.common_penalty
+    gain += _BALANCE_GAIN * (after.is_balanced and not before.is_balanced)
+    price = policy.move_price * move_count / before.scale[TENANTS]
+    min_gain = 0.0 if after.is_balanced else policy.min_unbalanced_gain
+    return not (
+        (price and gain < price) or (min_gain and before.deviation - after.deviation < min_gain)
     )
 
 
@@ -189,25 +241,6 @@ def find_missing_donor(fleet: FleetArrays, is_down: Mask) -> str | None:
     if without >= (1 - BALANCED_TOLERANCE.below[FILES]) * with_all:
         return None
     return fleet.names[int((fleet.usage[:, FILES] * is_down).argmax())]
-
-
-def _select_assignment(
-    fleet: FleetArrays,
-    assignments: list[Assignment],
-    balanced: Bands,
-    trigger: Bands,
-    min_gain: float,
-) -> Assignment | None:
-    """Prefer a result inside `balanced`, then the nearest to `trigger`, then the cheapest."""
-
-    def rank_usage(usage: Floats, required_gain: float = 0.0) -> tuple[bool, float]:
-        is_outside = bool(_compute_penalties(fleet, balanced, usage).any())
-        return is_outside, round(_compute_penalties(fleet, trigger, usage).sum() - required_gain, 6)
-
-    best = min(
-        assignments, key=lambda result: (rank_usage(result.usage), result.compute_total_cost())
-    )
-    return best if rank_usage(best.usage) < rank_usage(fleet.usage, min_gain) else None
 
 
 def _compute_cost_weights(fleet: FleetArrays, policy: BalancePolicy) -> Floats:

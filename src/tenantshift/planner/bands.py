@@ -72,6 +72,9 @@ class Bands:
             bound + shift for bound in (self.even_usage, self.upper, self.lower)
         )
 
+    def compute_distances(self, usage: Floats) -> Floats:
+        return np.asarray(np.maximum(np.maximum(usage - self.upper, self.lower - usage), 0))
+
     def compute_penalty(self, servers: int | Indexes, usage: Floats) -> Floats:
         """Score `usage`, whose last axis is the resource, against the bands of `servers`.
 

@@ -6,7 +6,7 @@ from math import inf
 
 import numpy as np
 
-from tenantshift.planner.balance import REBALANCE_POLICY, BalancePolicy, plan_balance
+from tenantshift.planner.balance import MOVE_PRICE, REBALANCE_POLICY, BalancePolicy, plan_balance
 from tenantshift.planner.bands import DEFAULT_OVERLOAD_WEIGHT, Bands, Tolerance
 from tenantshift.planner.campaign import Stage, Stages, list_servers
 from tenantshift.planner.fleet import (
@@ -35,7 +35,8 @@ def _build_policy(dead_band: float) -> BalancePolicy:
     goal = REBALANCE_POLICY.goal
     band = max(dead_band, REBALANCE_POLICY.trigger.above[FILES])
     trigger = Tolerance((band, band, 5 * band, 5 * band), (band, band, inf, inf), _MINIMUM_SHARE)
-    return BalancePolicy(trigger, goal, _MIN_GAIN, overload_weights=(DEFAULT_OVERLOAD_WEIGHT,))
+    weights = (DEFAULT_OVERLOAD_WEIGHT,)
+    return BalancePolicy(trigger, goal, _MIN_GAIN, move_price=MOVE_PRICE, overload_weights=weights)
 
 
 def _build_relief_policy(policy: BalancePolicy) -> BalancePolicy:

@@ -267,7 +267,7 @@ class FleetArrays:
         """Return the largest tenant's demand per server and resource; zero without an inventory."""
         largest_demand = np.zeros_like(self.usage)
         for name, inventory in inventories.items():
-            largest_demand[self.indexes[name]] = inventory.demand.T.copy().max(axis=1, initial=0)
+            largest_demand[self.indexes[name]] = find_column_maxima(inventory.demand)
         return largest_demand
 
     def match_selector(self, selector: Labels) -> Mask:
@@ -304,6 +304,12 @@ def describe_resources(amounts: Floats) -> str:
         for resource, divisor, unit in units
         if amounts[resource] > 0
     )
+
+
+def find_column_maxima(demand: Floats) -> Floats:
+    return np.asarray(
+        demand.T.copy().max(axis=1, initial=0)
+    )  # The copy makes it several times as fast.
 
 
 def _build_matrix(rows: Iterable[Sequence[float]]) -> Floats:

@@ -15,6 +15,7 @@ from tenantshift.planner.balance import (
     SMALL_ROUND_MOVE_COUNT,
     BalancePolicy,
     CampaignServers,
+    choose_refill_policy,
     is_balanced,
     plan_balance,
 )
@@ -253,7 +254,7 @@ class Simulation:
             spares = select_new_spares(self._fleet, stages, spare_count)
             self._fleet.is_spare |= self._fleet.build_mask(spares)
             if not (spare_count and is_balanced(self._fleet)):
-                yield from self.run_balance(REFILL_POLICY)
+                yield from self.run_balance(choose_refill_policy(spare_count))
 
     def _count_new_chains(self, selection: DrainSelection, server_count: int) -> int:
         is_new = self._fleet.build_mask(set(selection.servers).difference(selection.targets))

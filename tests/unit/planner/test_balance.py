@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -244,7 +246,7 @@ def test_refill_is_repeated_only_for_balance_or_a_large_gain(rates_by_server, is
     )
     first, repeated = (
         run_planning(plan_balance(fleet, policy, Constraints()), inventories).moves
-        for policy in (REFILL_POLICY, REPEATED_REFILL_POLICY)
+        for policy in (replace(REFILL_POLICY, move_price=0), REPEATED_REFILL_POLICY)
     )
     assert first
     assert bool(repeated) == is_repeated

@@ -43,16 +43,13 @@ from tenantshift.orchestrator.operations.server_states import (
 )
 from tenantshift.orchestrator.operations.staging_records import set_spare
 from tenantshift.orchestrator.operations.states import conclude_state
-from tenantshift.planner.balance import REFILL_POLICY, REPEATED_REFILL_POLICY, is_balanced
+from tenantshift.planner.balance import REPEATED_REFILL_POLICY, choose_refill_policy, is_balanced
 from tenantshift.planner.campaign import Stage, choose_max_uncovered, list_servers, select_drains
 from tenantshift.planner.chains import choose_chain_count, select_chain_drains, select_new_spares
 from tenantshift.planner.dispatch import Priority
 from tenantshift.protocol.admin import OperationState, RebuildSpec
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import ServerState
-
-REFILL_PASS_POLICIES = (REFILL_POLICY, REPEATED_REFILL_POLICY)
-"""A pass moves each tenant at most once, so a wrong load estimate can leave a deficit."""
 
 _OWNED_STAGES = (Stage.DRAINING, Stage.CONVERTING)
 
@@ -237,14 +234,16 @@ class CampaignWorkflow(OperationWorkflow):
             await self._mark_spares(record)
         options = MoveOptions(record.id, Priority.DRAIN)
         campaign = describe_campaign(self._context, record)
-        # Chains keep each server's tenants together, so the policies' margins would add moves.
+        # Chains keep each server's tenants together, so a balanced fleet stays so.
         is_finished = (
             record.spare_count > 0
             and not self._context.waiter.list_open_move_ids(record.id)
             and all(self._fleet.is_available(self._fleet.servers[name]) for name in filling)
             and await self._is_balanced(filling)
         )
-        for policy in () if is_finished else REFILL_PASS_POLICIES:
+        # A pass moves each tenant at most once, so a wrong load estimate can leave a deficit.
+        first_policy = choose_refill_policy(record.spare_count)
+        for policy in () if is_finished else (first_policy, REPEATED_REFILL_POLICY):
             await balance_servers(self._context, options, policy, filling, targets, campaign)
             if is_canary or await self._is_balanced(filling):
                 break
