@@ -60,6 +60,7 @@ def build_postgres_parser() -> argparse.ArgumentParser:
         help="list the hook in `erasing_hooks`, which version 0.1.0 lacks",
     )
     add("--control-seconds", type=float, default=0, help="a first window without a rebuild")
+    add("--forecast", action="store_true", help="also run dry runs, which fill the agents' caches")
     add("--silent-seconds", type=float, default=0, help="for the idle cost, before any traffic")
     add("--wait-sample-seconds", type=float, default=0.2, help="between wait samples; 0 takes none")
     add("--floor-cpu-seconds", type=float, default=2.1, help="least CPU time of a move")

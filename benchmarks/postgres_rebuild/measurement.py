@@ -146,8 +146,9 @@ class PostgresMeasurement:
 
     def _fetch_forecast(self, servers: list[str]) -> float | None:
         """Older commits have none."""
-        if self._peer or self._options.drain:
+        if self._peer or not self._options.forecast:
             return None
+        print_progress("planning a rebuild with --dry-run")
         plan = self._cluster.run_json(*self._list_rebuild_arguments(*servers), "--dry-run")
         return plan.get("duration_seconds")
 

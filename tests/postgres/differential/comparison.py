@@ -147,7 +147,16 @@ class DifferentialFleet:
         self._restart_lock = threading.Lock()
 
     def check_staged_seeds(self, seeds):
-        """Move all tenants in one drain, which stages them. No other seed may run meanwhile."""
+        """Move the tenants in one drain, which stages them. No other seed may run meanwhile.
+
+        A refused tenant would block the drain, so each that may be refused moves alone.
+        """
+        scenarios = [Scenario(seed, self._source_version, self._marker_directory) for seed in seeds]
+        results = [self.check_seed(item.seed) for item in scenarios if item.may_be_refused]
+        drained_seeds = [item.seed for item in scenarios if not item.may_be_refused]
+        return results + (self._check_drained_seeds(drained_seeds) if drained_seeds else [])
+
+    def _check_drained_seeds(self, seeds):
         path = f"/v1/operations/{uuid.uuid4().hex}"
         spec = {"kind": "drain", "servers": [SOURCE]}
         barrier = threading.Barrier(len(seeds), lambda: self._send_request("PUT", path, spec))
