@@ -182,6 +182,7 @@ def test_cutovers_continue_without_the_host_of_a_tenants_gateway(cluster, has_un
     assert {move["phase"] for move in cluster.list_moves(tenant=tenant)} == {"succeeded"}
 
 
+@pytest.mark.extended
 def test_drain_finishes_while_a_zone_is_lost(create_cluster):
     cluster = create_zonal_cluster(create_cluster)
     first, *_ = cluster.create_tenants("db-0", count=4, file_count=0)

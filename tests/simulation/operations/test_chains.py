@@ -15,6 +15,7 @@ from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import DriverName, Footprint
 from tests.simulation.operations.region import simulate_region
 from tests.simulation.operations.test_failed_moves import fail_copies
+from tests.simulation.operations.test_resources import report_standbys
 
 OLD, NEW = {"platform": "old"}, {"platform": "new"}
 CAMPAIGN = admin.RebuildSpec(selector=OLD, set_labels=NEW, hook="convert")
@@ -305,6 +306,25 @@ async def test_failing_cutovers_discard_few_staged_copies(region):
         await asyncio.sleep(10)
         assert 50 < (await region.get_operation(operation_id)).staged_move_count < 100
     await region.wait_for_state(operation_id, "succeeded")
+
+
+@simulate_region([20, 20, 20, 0])
+async def test_campaign_keeps_its_chain_if_every_server_lacks_a_standby(region):
+    async with report_standbys(1, 1, 1, 1):
+        await region.run_operation(CAMPAIGN)
+    assert ["staged" in times for _, times in await list_timelines(region)] == [True] * 60
+
+
+@simulate_region([20, 0, 1])
+async def test_drain_gives_up_a_staging_target_with_fewer_standbys_than_its_source(region):
+    spec = admin.DrainSpec(servers=["db-0"])
+    operation_id, staged = await pause_while_staging(region, spec)
+    assert {move.target for move in staged} == {"db-1"}
+    async with report_standbys(2, 1, 2):
+        await asyncio.sleep(120)
+        await region.control_operation(operation_id, "resume")
+        await region.wait_for_state(operation_id, "succeeded")
+    assert await region.get_server_fields("tenant_count") == [0, 0, 21]
 
 
 def test_staged_bytes_are_not_counted_against_the_free_disk_space_again():

@@ -11,7 +11,7 @@ from tenantshift.dbserver.member import Member
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.problems import Problem
-from tenantshift.protocol.resources import ServerResources
+from tenantshift.protocol.resources import ServerResources, StandbyCount
 from tests.simulation.operations.region import simulate_region
 from tests.simulation.operations.test_failed_moves import DRAIN
 
@@ -32,6 +32,12 @@ async def report_fields(field, values_by_server):
     with mock.patch.object(Member, "build_report", build_report):
         await asyncio.sleep(2)
         yield
+
+
+def report_standbys(*live_counts):
+    """Each server should have 2 standbys, and has its quorum."""
+    resources = [ServerResources(standbys=StandbyCount(count, 2, True)) for count in live_counts]
+    return report_fields("resources", {f"db-{i}": value for i, value in enumerate(resources)})
 
 
 def report_versions(*versions):

@@ -80,10 +80,21 @@ class StagingWorkflow(SchedulingWorkflow[StagingRecord]):
         is_usable = self._fleet.is_available(server) and not (
             record.phase is StagingPhase.COPYING and self._fleet.find_import_blocker(server)
         )
+        is_usable = is_usable and not self._lacks_standby(record)
         timeout_seconds = self._context.core.settings.move_progress_timeout_seconds
         if record.source is not None:
             timeout_seconds *= CHAIN_TIMEOUT_FACTOR
         return outage.measure_seconds(is_running=not is_usable) > timeout_seconds
+
+    def _lacks_standby(self, record: StagingRecord) -> bool:
+        """Whether the target's cutovers would wait, because a source has more live standbys."""
+        standbys = self._fleet.get_resources(record.target).standbys
+        if standbys is None or not standbys.is_degraded:
+            return False
+        counts = (
+            self._fleet.get_resources(s).live_standby_count for s in self._list_sources(record)
+        )
+        return not all(standbys.can_replace(count) for count in counts if count is not None)
 
     async def _reopen_staging(self, record: StagingRecord, server: ServerRecord) -> None:
         """The target has lost its copies, and starts again once it is back in service."""
