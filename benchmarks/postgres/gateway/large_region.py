@@ -1,7 +1,7 @@
 """Measures a gateway, the orchestrators and a drain in a region of 1,000 servers on one machine.
 
 Real: the control plane with TLS, the gateways, and `--real-count` PostgreSQL servers with their
-agents. The other servers are simulated, and cordoned. 4,000 databases need 32 GB under TMPDIR.
+agents. The other servers are simulated, and cordoned. 4,000 databases need 32 GB.
 """
 
 import argparse
@@ -16,6 +16,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
@@ -49,6 +50,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--server-count", type=int, default=1000)
     parser.add_argument("--real-count", type=int, default=32)
     parser.add_argument("--database-count", type=int, default=4000, help="of the dense server")
+    parser.add_argument("--dense-directory", type=Path, help="for its files. Default: TMPDIR")
     parser.add_argument("--route-count", type=int, default=1_500_000)
     parser.add_argument("--logins-per-second", type=float, default=20)
     parser.add_argument("--drain-seconds", type=float, default=120, help="then it is cancelled")
@@ -231,6 +233,12 @@ def main() -> None:
     cluster = LocalCluster(create_cluster_directory("benchmark"), fleet, arguments.executable)
     cluster.run_json("certificates", cluster.fleet_file)
     with contextlib.ExitStack() as cleanup:
+        if arguments.dense_directory:
+            link = cluster.state_directory / "data" / f"{DENSE_SERVER}-postgres-0"
+            link.parent.mkdir(parents=True)
+            arguments.dense_directory.mkdir()
+            link.symlink_to(arguments.dense_directory)
+            cleanup.callback(shutil.rmtree, arguments.dense_directory)
         cleanup.callback(cluster.stop)
         cluster.run_json("up", cluster.fleet_file, "--host", "local")
         servers = PostgresServers(cluster)
