@@ -65,7 +65,7 @@ def create_database(servers: PostgresServers, tenant: Tenant) -> None:
     execute_statements(
         servers.get_conninfo(tenant.server),
         f"CREATE ROLE {tenant.owner} LOGIN PASSWORD '{OWNER_PASSWORD}'",
-        f"CREATE DATABASE {tenant.name} OWNER {tenant.owner} STRATEGY file_copy",
+        f"CREATE DATABASE {tenant.name} OWNER {tenant.owner}",
     )
     conninfo = servers.get_conninfo(tenant.server, tenant.name)
     execute_statements(conninfo, f"SET ROLE {tenant.owner}; {TRAFFIC_TABLE}")

@@ -35,6 +35,9 @@ from tenantshift.runtime.libpq import (
 ResultT = TypeVar("ResultT")
 
 COPY_CHUNK_BYTES = 256 << 10
+PREPARE_THRESHOLD = 5
+"""A query on the maintenance database is prepared after this many runs. Most take longer to plan
+than to execute."""
 PACED_COPY_BYTES = 32 << 10
 LOCK_TIMEOUT_SECONDS = 5
 """Any role can hold a lock on a shared catalog. Only the sessions of a copy turn this off."""
@@ -146,9 +149,11 @@ class SqlSession:
     @classmethod
     async def connect(cls, parameters: Mapping[str, Any], is_strict: bool = False) -> "SqlSession":
         """With `is_strict`, a result that is not valid UTF-8 is an error instead of escaped."""
+        may_prepare = not (is_strict or "replication" in parameters)
         try:
             connection = await open_connection(
-                prepare_threshold=None, **{"options": SESSION_OPTIONS, **parameters}
+                prepare_threshold=PREPARE_THRESHOLD if may_prepare else None,
+                **{"options": SESSION_OPTIONS, **parameters},
             )
         except psycopg.Error as error:
             cause = describe_error(error)
@@ -231,7 +236,7 @@ class SqlSession:
     async def execute(self, *statements: str) -> None:
         """Run `statements` in one round trip, and in one transaction unless they control it."""
         with self._run_operation(), self.watch_statement(self):
-            await self._connection.execute(self._encode_statements(statements))
+            await self._connection.execute(self._encode_statements(statements), prepare=False)
 
     async def commit_durably(self, *statements: str) -> None:
         """Like `execute`, but return only once the disk and the synchronous standbys have it."""
