@@ -66,6 +66,18 @@ class AbsentRoles:
         self._get_passwords = get_passwords
         self._offers: dict[CopyId, OfferRoles] = {}
 
+    def _list_retired_tenants(self) -> dict[str, str]:
+        """Return the tenant of each retired copy, by its database."""
+        return {
+            self._names.get_name(copy): copy.tenant
+            for copy, entry in self._ledger.state.copies.items()
+            if entry.move and entry.move.source_copy == copy
+        }
+
+    async def may_have_departed_roles(self) -> bool:
+        """A server that no tenant has left adopts its databases without reading their roles."""
+        return bool(self._list_retired_tenants()) or await departures.has_departures(self._server)
+
     async def find_departed_roles(self, roles: list[DatabaseRole]) -> dict[str, list[str]]:
         """Return those of `roles` whose password is erased or superseded, with their tenants."""
         server = self._server
@@ -73,11 +85,7 @@ class AbsentRoles:
             return {}
         disabled = set(await role_sql.list_disabled_roles(server, names))
         superseded = set(await departures.list_superseded_roles(server, names))
-        retired = {
-            self._names.get_name(copy): copy.tenant
-            for copy, entry in self._ledger.state.copies.items()
-            if entry.move and entry.move.source_copy == copy
-        }
+        retired = self._list_retired_tenants()
         databases = await find_using_databases(server, names) if retired else {}
         used = await find_using_databases(server, names, retired) if retired or superseded else {}
         departed: dict[str, list[str]] = {}
@@ -96,7 +104,8 @@ class AbsentRoles:
     async def list_absent_roles(self, request: ListAbsentRoles) -> dict[str, list[str]]:
         owners = list({spec.owner for spec in request.specs if spec.owner} - {OWNER_ROLE})
         roles = await role_sql.read_roles_by_name(self._server, owners)
-        for database in filter(None, (spec.adopted_database for spec in request.specs)):
+        databases = [spec.adopted_database for spec in request.specs if spec.adopted_database]
+        for database in databases if await self.may_have_departed_roles() else ():
             required = await role_sql.read_database_roles(self._server, database)
             roles |= {role.name: role for role in required.roles}
         missing: dict[str, list[str]] = {name: [] for name in owners if name not in roles}

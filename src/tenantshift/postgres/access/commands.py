@@ -1,9 +1,11 @@
 """The agent's side of `role sync`, `tenant roles` and the role checks of `doctor`."""
 
 import contextlib
+from functools import partial
 
 from msgspec.structs import replace
 
+from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.access.boundary import inspect_grantees, read_boundary, read_role_graph
 from tenantshift.postgres.access.indirect_roles import read_all_roles
@@ -29,6 +31,8 @@ from tenantshift.protocol.gateways import GetRoleVersion
 from tenantshift.protocol.postgres import DatabaseRole, RoleKind
 from tenantshift.protocol.types import CopyRole
 
+MAX_CONCURRENT_QUERIES = 3
+
 
 async def list_enabled_roles(server: PostgresServer) -> list[DatabaseRole]:
     disabled = set(await list_disabled_roles(server))
@@ -39,8 +43,9 @@ async def collect_required_roles(
     server: PostgresServer, databases: list[str]
 ) -> dict[str, DatabaseRole]:
     required: dict[str, DatabaseRole] = {}
-    for database in databases:
-        for role in (await read_database_roles(server, database)).roles:
+    read = partial(read_database_roles, server)
+    for database_roles in await map_concurrently(read, databases, MAX_CONCURRENT_QUERIES):
+        for role in database_roles.roles:
             if role.kind is RoleKind.TENANT or (
                 role.kind is RoleKind.SERVER and role.name not in required
             ):

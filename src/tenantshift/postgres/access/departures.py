@@ -57,6 +57,11 @@ _SUPERSEDED_QUERY = f"""
 SELECT rolname FROM tenantshift.superseded_passwords JOIN tenantshift.authid ON oid = role_oid
 WHERE digest = {PASSWORD_DIGEST} AND coalesce(rolname = ANY(%s::name[]), true)
 """
+_HAS_DEPARTURES_QUERY = """
+SELECT WHERE EXISTS (SELECT FROM tenantshift.roles WHERE is_disabled)
+    OR EXISTS (SELECT FROM tenantshift.superseded_passwords)
+    OR EXISTS (SELECT FROM tenantshift.deleted_logins)
+"""
 _ORPHANS_STATEMENT = f"""
 DELETE FROM tenantshift.superseded_passwords
 WHERE NOT EXISTS (
@@ -65,6 +70,11 @@ DELETE FROM tenantshift.departed_tenants WHERE role_oid NOT IN (SELECT oid FROM 
 DELETE FROM tenantshift.verifiers WHERE role_oid NOT IN (SELECT oid FROM pg_roles);
 DELETE FROM tenantshift.deleted_logins WHERE role_oid NOT IN (SELECT oid FROM tenantshift.authid)
 """
+
+
+async def has_departures(server: PostgresServer) -> bool:
+    """Return whether any role is disabled, superseded, or a login of a deleted tenant."""
+    return bool(await server.fetch_rows(_HAS_DEPARTURES_QUERY))
 
 
 async def record_move(server: PostgresServer, tenant: str, names: Collection[str]) -> None:

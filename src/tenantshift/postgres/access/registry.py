@@ -156,6 +156,8 @@ class RoleRegistry:
         One that restores a deleted tenant also gets the logins that no catalog records.
         """
         server, tenant = self._server, copy.tenant
+        if not await self.absent_roles.may_have_departed_roles():
+            return
         required = await role_sql.read_database_roles(server, database)
         async with self._lock:
             await self._restore_database_roles(copy, database, required.privileged_names)

@@ -150,16 +150,17 @@ class DatabaseLifecycle:
         async with self._adoption_lock:
             if self._names.has_original_name(copy):
                 return
-            if name not in await self._names.list_unmanaged_databases():
+            if not await self._names.is_unmanaged(name):
                 raise NotFoundError(f'database "{name}" does not exist, or is already a tenant')
-            if name not in await list_suspect_databases(self._server):
-                await Fence(self._server, name).check_open()
+            fence = Fence(self._server, name)
+            if await fence.is_blocked() and name not in await list_suspect_databases(self._server):
+                await fence.check_open()
             await self._take_administration(name)
             await self.roles.enable_database_roles(copy, name)
             await admit_routes(self._server, copy.tenant, name)
             self._usage.reserved_databases.discard(self._names.get_name(copy))
             await self._names.store_entry(copy, DatabaseEntry(name, name, copy.epoch))
-            await self._usage.measure_database(name)
+        await self._usage.measure_database(name)
 
     async def _take_administration(self, name: str) -> None:
         """Refuse a database that an agent without a superuser could not close."""

@@ -13,6 +13,7 @@ from tenantshift.postgres.lifecycle.catalog_files import (
     count_relation_files,
 )
 from tenantshift.postgres.lifecycle.catchup_counter import CatchupCounter
+from tenantshift.postgres.lifecycle.database_sampler import DatabaseSample, DatabaseSampler
 from tenantshift.postgres.lifecycle.orphan_directories import DATA_DIRECTORIES, OrphanDirectories
 from tenantshift.postgres.sql.catalog_text import has_invalid_bytes, restore_bytes
 from tenantshift.postgres.sql.quoting import quote_identifier
@@ -34,6 +35,8 @@ MIN_TRAFFIC_RATE = 10.0
 MIN_TENANT_RATE = 1.0
 """The cutover of a tenant with fewer transactions per second does not suspend other moves."""
 ASSUMED_RATE_SECONDS = 30.0
+MIN_COUNTED_RATE = 0.001
+"""A database with fewer transactions per second is not read at each refresh."""
 
 # Sizes are stored, so that a new primary need not list millions of files before it can serve.
 _MEASURE_QUERY = """
@@ -53,14 +56,6 @@ _ESTIMATED_FILE_COUNT = f"""coalesce({{}} + (size_bytes >> 30),
 _HAS_NEW_FILES_QUERY = f"""
 SELECT FROM pg_database d, {DATA_DIRECTORIES}, pg_stat_file(parent || '/' || d.oid, true)
 WHERE datname = %s AND modification > %s::timestamptz - interval '2 s'
-"""
-_DATABASES_QUERY = """
-WITH dropped AS (
-    DELETE FROM tenantshift.footprints WHERE database_oid NOT IN (SELECT oid FROM pg_database))
-SELECT datname, xact_commit + xact_rollback, tup_inserted + tup_updated + tup_deleted,
-    session_time, numbackends * %s::bigint, coalesce(file_count, 0), coalesce(size_bytes, 0)
-FROM pg_stat_database LEFT JOIN tenantshift.footprints ON database_oid = datid
-WHERE datname IS NOT NULL
 """
 _OVERHEAD_QUERY = """
 SELECT (SELECT count(*) FROM pg_ls_dir('pg_wal')) + (SELECT count(*) FROM pg_ls_dir('global'))
@@ -92,6 +87,9 @@ class UsageTracker:
     def __init__(self, server: PostgresServer) -> None:
         self._server = server
         self._catchup_counter = CatchupCounter(server)
+        self.sampler = DatabaseSampler(server)
+        self._loaded: set[str] = set()  # Their rates are part of the server's.
+        self._refreshed_at = -math.inf
         self.orphans = OrphanDirectories(server)
         self._get_time = asyncio.get_running_loop().time
         self._databases: dict[str, _DatabaseUsage] = {}
@@ -149,6 +147,7 @@ class UsageTracker:
         A source would count its export's own transactions. A target would see the traffic late.
         """
         database = self._get_database(name)
+        self._loaded.add(name)
         database.assumed_rate = rate
         database.assumed_until = self._get_time() + ASSUMED_RATE_SECONDS
 
@@ -162,11 +161,14 @@ class UsageTracker:
         is_internal = name == self._server.maintenance_database or name.startswith(TEMPLATE_PREFIX)
         return not is_internal and not name.endswith((".new", ".old"))
 
-    def _sum_rates(self) -> None:
-        now = self._get_time()
+    def _sum_rates(self, names: set[str]) -> None:
+        now, self._loaded = self._get_time(), set(self.reserved_databases)
         self.request_rate = self.write_rate = self._traffic_rate = 0.0
-        for name, database in self._databases.items():
+        for name in self._databases.keys() & names:
+            database = self._databases[name]
             rate = database.requests.compute_rate(now)
+            if rate >= MIN_COUNTED_RATE or now < database.assumed_until:
+                self._loaded.add(name)
             if name != self._server.maintenance_database:
                 self.request_rate += rate
             if self._is_served(name):
@@ -206,6 +208,7 @@ class UsageTracker:
             self._remove_database(new_name)  # A refresh may have seen the new name already.
             self._databases[new_name] = self._databases.pop(name)
             self._changed_during_refresh.update((name, new_name))
+            self._loaded.add(new_name)
             if self._is_served(new_name) and not self._is_served(name):
                 self._traffic_rate += self._databases[new_name].assumed_rate
 
@@ -213,18 +216,19 @@ class UsageTracker:
         """Update the load, then measure new databases and some of those that were written to."""
         catchup_count = await self._catchup_counter.count_new_transactions()
         self._changed_during_refresh.clear()
-        result = await self._server.fetch_rows(_DATABASES_QUERY, catchup_count)
-        rows = {row[0]: row[1:] for row in result}
-        for name in self._databases.keys() - rows.keys() - self._changed_during_refresh:
+        samples = await self.sampler.read_samples(self._loaded)
+        for name in self._databases.keys() - self.sampler.oids - self._changed_during_refresh:
             self._remove_database(name)
-        for name in rows.keys() - self._changed_during_refresh:
-            self._update_database(name, *rows[name])
-        self._sum_rates()
+        for name in samples.keys() - self._changed_during_refresh:
+            self._update_database(name, samples[name], catchup_count)
+        self._sum_rates(self._loaded.union(samples))
+        self._refreshed_at = self._get_time()
         is_superuser = self._server.capabilities.is_superuser
         query = _OVERHEAD_QUERY if is_superuser else _RESTRICTED_OVERHEAD_QUERY
         (file_count,) = await self._server.fetch_column(query)
         await self.orphans.refresh()
         self._overhead = Footprint(file_count + MARGIN_FILE_COUNT) + self.orphans.get_footprint()
+        await self.measure_new_databases(samples.keys() - self.reserved_databases)
         await self._measure_outdated_databases()
 
     async def measure_new_databases(self, names: Iterable[str]) -> None:
@@ -233,7 +237,6 @@ class UsageTracker:
                 await self.measure_database(name)
 
     async def _measure_outdated_databases(self) -> None:
-        await self.measure_new_databases(self._databases.keys() - self.reserved_databases)
         # VACUUM and checkpoints change files without writing a row.
         self._rotation = self._rotation or deque(self._databases)
         self._outdated[self._rotation.popleft()] = None
@@ -271,23 +274,18 @@ class UsageTracker:
             self._postponed.add(name)
         return not is_recent
 
-    def _update_database(
-        self,
-        name: str,
-        transaction_count: int,
-        row_count: int,
-        session_milliseconds: float,
-        catchup_count: int,
-        file_count: int,
-        size_bytes: int,
-    ) -> None:
-        self._set_footprint(name, Footprint(file_count, size_bytes))
+    def _update_database(self, name: str, sample: DatabaseSample, catchup_count: int) -> None:
+        """Each backend has run `catchup_count` transactions that are no load."""
+        transaction_count, row_count, session_milliseconds, backend_count, *sizes = sample
+        self._set_footprint(name, Footprint(*sizes))
         database = self._databases[name]
+        if backend_count:  # Its new transactions are recent, however old its previous sample is.
+            database.requests.compute_rate(self._refreshed_at)
         if database.counters:
             new_count = max(0, transaction_count - database.counters[0])
             if session_milliseconds == database.session_milliseconds:
                 new_count = 0  # Autovacuum uses a transaction for each table.
-            request_count = new_count - catchup_count - database.ignored_count
+            request_count = new_count - catchup_count * backend_count - database.ignored_count
             database.requests.count += max(0, request_count)
             database.ignored_count = max(0, -request_count)
             database.writes.count += max(0, row_count - database.counters[1])

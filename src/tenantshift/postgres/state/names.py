@@ -35,7 +35,7 @@ AND NOT {IS_VENDOR_DATABASE}
 """
 _DATABASES_QUERY = f"""
 SELECT datname, tenant, epoch FROM pg_database LEFT JOIN tenantshift.databases ON name = datname
-WHERE {_IS_USER_DATABASE} ORDER BY 1
+WHERE {_IS_USER_DATABASE}
 """
 # An interrupted DROP DATABASE leaves the connection limit -2.
 _IDENTITY_QUERY = """
@@ -242,6 +242,10 @@ class DatabaseNames:
         """Return all databases but the templates and the maintenance database."""
         return list(dict.fromkeys(name for name, _ in await self._read_databases()))
 
+    async def is_unmanaged(self, name: str) -> bool:
+        copies = [copy for _, copy in await self._read_databases(name)]
+        return bool(copies) and not any(copy in self._ledger.state.copies for copy in copies)
+
     async def list_unmanaged_databases(self) -> list[str]:
         copies = set(self._ledger.state.copies)
         rows = await self._read_databases()
@@ -267,7 +271,10 @@ class DatabaseNames:
         origin = await self.read_successor_origin(copy, server_name)
         await self.store_entry(copy, self.get_entry(copy)._replace(origin=origin))
 
-    async def _read_databases(self) -> list[tuple[str, CopyId | None]]:
+    async def _read_databases(self, name: str | None = None) -> list[tuple[str, CopyId | None]]:
         """One snapshot has both names, even while a rename commits."""
-        rows = await self._server.fetch_rows(_DATABASES_QUERY)
+        if name is None:
+            rows = await self._server.fetch_rows(f"{_DATABASES_QUERY} ORDER BY 1")
+        else:
+            rows = await self._server.fetch_rows(f"{_DATABASES_QUERY} AND datname = %s", name)
         return [(name, CopyId(tenant, epoch) if tenant else None) for name, tenant, epoch in rows]
