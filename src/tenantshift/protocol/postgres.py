@@ -7,7 +7,7 @@ from urllib.parse import quote
 
 from msgspec import Struct
 
-from tenantshift.protocol.access import Boundary, RoleConflict, RoleNode, describe_password_fix
+from tenantshift.protocol.access import RoleConflict, RoleNode, describe_password_fix
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.types import CopyId, Footprint, Redirect
 
@@ -319,7 +319,6 @@ class ServerFacts(Struct, frozen=True):
     required_roles: dict[str, DatabaseRole]  # what moves from this server carry, by name
     role_databases: dict[str, str]  # a database that uses the role, by role
     role_graph: dict[str, RoleNode]  # without the memberships that a move would replace
-    boundaries: dict[str, Boundary]  # by database
     stored_password_roles: set[str]  # Their hashes match the passwords that the agent stores.
     features: list[str]  # such as "extension citext 1.6"
     session_defaults: dict[str, str]  # server-wide settings that change what queries return

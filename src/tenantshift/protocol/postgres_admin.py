@@ -75,6 +75,13 @@ class DoctorQuery(Input, frozen=True, kw_only=True):
     server: Name | None = None
 
 
+class ProgressView(View, frozen=True, kw_only=True):
+    """The databases of one orchestrator's running adoptions, dry runs and `doctor` requests."""
+
+    completed_count: int
+    total_count: int
+
+
 class DifferenceSpec(Input, frozen=True, kw_only=True):
     """An object that no move can keep equal, as a refusal names it."""
 

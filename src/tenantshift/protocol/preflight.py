@@ -4,6 +4,7 @@ from collections.abc import Container, Iterable, Iterator
 
 from msgspec import Struct
 
+from tenantshift.protocol.access import Boundary
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.postgres import Finding
 from tenantshift.protocol.types import CopyId
@@ -36,6 +37,7 @@ class DatabaseFacts(Struct, frozen=True):
     required_features: list[str] = []
     requirements: bytes = b""  # for `CheckRequirements` or `CheckUpgrades`
     disconnection_cause: str | None = None  # why a move ends the connections through a gateway
+    boundary: Boundary | None = None  # only without `requirements`
 
 
 class InspectDatabases(ServerRequest[list[DatabaseFacts]], frozen=True):

@@ -9,6 +9,7 @@ from typing import Annotated
 import msgspec
 import typer
 
+from tenantshift.cli.database_progress import run_with_progress
 from tenantshift.cli.formatting import format_bytes, format_table
 from tenantshift.cli.parameters import (
     DryRunOption,
@@ -63,7 +64,10 @@ def adopt_tenants(
         include=databases or ["*"], exclude=exclude or [], dry_run=dry_run
     )
     path = f"/v1/servers/{server}/adopt"
-    views = client.call("POST", path, list[postgres_admin.AdoptionView], spec)
+    view_type = list[postgres_admin.AdoptionView]
+    views = run_with_progress(
+        [client], "databases", lambda: client.call("POST", path, view_type, spec)
+    )
     rows = (
         {
             "DATABASE": view.database,

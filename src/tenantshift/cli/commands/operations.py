@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tenantshift.cli import formatting
 from tenantshift.cli.commands.moves import format_queued_moves
+from tenantshift.cli.database_progress import run_with_progress
 from tenantshift.cli.operation_parts import RegionalSpecs, merge_parts, submit_operation
 from tenantshift.cli.parameters import (
     DetachOption,
@@ -243,7 +244,11 @@ def _run_operation(
 
 
 def _print_plan(session: CommandSession, specs: RegionalSpecs) -> None:
-    plans = [c.call("POST", "/v1/preview", admin.PlanView, spec) for c, spec in specs.items()]
+    plans = run_with_progress(
+        specs,
+        "database checks",
+        lambda: [c.call("POST", "/v1/preview", admin.PlanView, spec) for c, spec in specs.items()],
+    )
     moves = [move for plan in plans for move in plan.moves]
     blocked_reason = "; ".join(plan.blocked_reason for plan in plans if plan.blocked_reason)
     totals = (

@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from tenantshift.cli.database_progress import run_with_progress
 from tenantshift.cli.formatting import format_names
 from tenantshift.cli.parameters import parse_server_name, parse_tenant_name
 from tenantshift.cli.session import CommandSession
@@ -46,13 +47,15 @@ def run_doctor(
 
     Exits with 1 if some move would fail.
     """
-    if server:
-        client, _ = session.fleet.find_server(server)
-        findings = client.call("GET", f"/v1/doctor?server={server}", list[FindingView])
-    else:
-        findings = session.fleet.merge_lists(
-            lambda client: client.call("GET", "/v1/doctor", list[FindingView])
-        )
+    fleet = session.fleet
+
+    def fetch_findings() -> list[FindingView]:
+        if server:
+            client, _ = fleet.find_server(server)
+            return client.call("GET", f"/v1/doctor?server={server}", list[FindingView])
+        return fleet.merge_lists(lambda client: client.call("GET", "/v1/doctor", list[FindingView]))
+
+    findings = run_with_progress(fleet.regions.values(), "database checks", fetch_findings)
     lines = [f"{f.severity}: {f.server}: {f.problem}\n  fix: {f.fix}" for f in findings]
     session.print_result(findings, "\n".join(lines) or "No problem was found.")
     session.fleet.require_all_regions()

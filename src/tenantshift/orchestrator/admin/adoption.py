@@ -78,7 +78,8 @@ async def adopt_databases(
         if spec.dry_run or not requests:
             return views
         creation = TenantCreation(core, requests)
-        await creation.run()
+        with core.progress.track_task(len(requests)):
+            await creation.run()
     errors = {tenant: str(error) for tenant, error in creation.errors.items()}
     return [replace(view, error=view.error or errors.get(view.tenant)) for view in views]
 

@@ -73,11 +73,10 @@ async def diagnose_region(core: OrchestratorCore, selected_server: str | None) -
         if problem.blocks_imports and problem.kind != STANDBY_MISSING  # A move waits for that.
     ]
     sources = [name for name in facts if selected_server in (None, name)]
-    findings += itertools.chain(
-        *await gather_all(_check_databases(core, s, facts) for s in sources)
-    )
+    with core.progress.track_task():
+        results_by_source = await gather_all(_check_databases(core, s, facts) for s in sources)
+    findings += itertools.chain(*results_by_source)
     findings += _compare_roles(facts)
-    findings += (item for source in sources for item in _compare_access(source, facts))
     findings += _compare_session_defaults(facts)
     findings += _compare_collation_versions(facts)
     findings += [
@@ -122,6 +121,7 @@ async def _check_databases(
         return [(source, Finding("error", str(error), "run `tenantshift doctor` again"))]
     findings = [(source, finding) for finding in await find_unmanaged_data(core, source)]
     findings += [(source, finding) for finding in upgrade_findings]
+    findings += _compare_access(source, facts, inspections)
     users = defaultdict[str, list[str]](list)
     disconnected = defaultdict[str, list[str]](list)
     for item in inspections:
@@ -185,7 +185,9 @@ def _compare_roles(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Find
                 yield server, Finding("error", problem, conflict.fix)
 
 
-def _compare_access(source: str, facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Finding]]:
+def _compare_access(
+    source: str, facts: Mapping[str, ServerFacts], inspections: list[Inspection]
+) -> Iterator[tuple[str, Finding]]:
     """Name, for each database of `source`, the first server on which more logins could read it."""
     graphs = {server: RoleGraph(item.role_graph) for server, item in sorted(facts.items())}
     own, source_graph = facts[source], graphs.pop(source)
@@ -195,7 +197,9 @@ def _compare_access(source: str, facts: Mapping[str, ServerFacts]) -> Iterator[t
         for server, item in facts.items()
     }
     databases = defaultdict[tuple[str, RoleConflict], list[str]](list)
-    for database, boundary in sorted(own.boundaries.items()):
+    for database, _, database_facts in inspections:
+        if (boundary := database_facts.boundary) is None:
+            continue
         readers = source_graph.collect_readers(boundary)
         for server, graph in graphs.items():
             if conflict := graph.find_gain(boundary, readers, equal_passwords[server]):

@@ -3,11 +3,12 @@
 import itertools
 from collections import defaultdict
 from collections.abc import Container, Sequence
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 import msgspec
 
 from tenantshift.catalog.records import ServerRecord
+from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
 from tenantshift.orchestrator.admin.upgrade_preflight import find_upgrade_problems
@@ -27,8 +28,6 @@ from tenantshift.protocol.problems import STANDBY_MISSING, Problem
 
 REQUEST_TIMEOUT_SECONDS = 300.0
 DATABASES_PER_REQUEST = 128
-
-ItemT = TypeVar("ItemT")
 
 
 class Inspection(NamedTuple):
@@ -56,9 +55,11 @@ async def inspect_databases(
         if moving_tenants is None or (tenant and tenant in moving_tenants)
     ]
     facts: list[DatabaseFacts] = []
-    for batch in _split_batches(databases):
-        request = InspectDatabases(batch, moving_tenants is not None, **recipient)
-        facts += await core.commands.send(request, REQUEST_TIMEOUT_SECONDS)
+    with core.progress.track_task(len(databases)):
+        for batch in split_batches(databases, DATABASES_PER_REQUEST):
+            request = InspectDatabases(batch, moving_tenants is not None, **recipient)
+            facts += await core.commands.send(request, REQUEST_TIMEOUT_SECONDS)
+            core.progress.completed_count += len(batch)
     return list(map(Inspection, databases, map(tenants.get, databases), facts))
 
 
@@ -119,9 +120,10 @@ async def add_move_blockers(core: OrchestratorCore, plan: PlanView, is_drain: bo
         if DRIVERS[core.fleet.get_server(move.source).driver].has_named_databases:
             targets[move.source][move.tenant] = move.target
     disconnections: dict[str, str] = {}
-    results = await gather_all(
-        _list_blockers(core, *item, disconnections) for item in sorted(targets.items())
-    )
+    with core.progress.track_task():
+        results = await gather_all(
+            _list_blockers(core, *item, disconnections) for item in sorted(targets.items())
+        )
     if is_drain:
         others = {move.target for move in plan.moves}.difference(plan.servers)
         results.append(await list_server_blockers(core, plan.servers, sorted(others)))
@@ -145,7 +147,7 @@ async def _list_blockers(
             if item.tenant and item.facts.requirements:
                 arrivals[targets[item.tenant]].append(item)
         for target, items in arrivals.items():
-            for batch in _split_batches(items):
+            for batch in split_batches(items, DATABASES_PER_REQUEST):
                 request = CheckRequirements(
                     [item.facts.requirements for item in batch],
                     **get_postgres_recipient(core, target),
@@ -159,11 +161,6 @@ async def _list_blockers(
     except TenantshiftError as error:
         reasons.append(f"the moves from {source} cannot be checked: {error}")
     return reasons
-
-
-def _split_batches(items: list[ItemT]) -> list[list[ItemT]]:
-    size = DATABASES_PER_REQUEST
-    return [items[start : start + size] for start in range(0, len(items), size)]
 
 
 def _describe_errors(subject: str, findings: list[Finding]) -> list[str]:

@@ -165,6 +165,7 @@ class TenantCreation:
             if refusal.constraint not in (Constraint.OPEN_WORKFLOW, Constraint.PLACEMENT_CHANGED):
                 self.errors[name] = refusal
         await self._catalog.mirror.wait_until_absent(CREATIONS[creation_id])
+        self._core.progress.completed_count += sum(bool(r.adopted_database) for r in requests)
 
     def _check_server(self, name: str) -> None:
         server = self._core.fleet.get_server(name)

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 
+from tenantshift.concurrency.batching import split_batches
 from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
 from tenantshift.orchestrator.core.context import OrchestratorCore
 from tenantshift.protocol.postgres import Finding
@@ -27,12 +28,13 @@ async def find_upgrade_problems(
     if version == core.fleet.get_resources(source).major_version:
         return [[] for _ in databases]
     findings = []
-    for start in range(0, len(databases), DATABASES_PER_REQUEST):
-        batch = databases[start : start + DATABASES_PER_REQUEST]
-        inspection = InspectUpgrades(batch, version, **get_postgres_recipient(core, source))
-        facts = await core.commands.send(inspection, REQUEST_TIMEOUT_SECONDS)
-        requirements = [item.requirements for item in facts if item.requirements]
-        check = CheckUpgrades(requirements, **get_postgres_recipient(core, target))
-        results = iter(await core.commands.send(check, REQUEST_TIMEOUT_SECONDS))
-        findings += [next(results) if item.requirements else item.findings for item in facts]
+    with core.progress.track_task(len(databases)):
+        for batch in split_batches(databases, DATABASES_PER_REQUEST):
+            inspection = InspectUpgrades(batch, version, **get_postgres_recipient(core, source))
+            facts = await core.commands.send(inspection, REQUEST_TIMEOUT_SECONDS)
+            requirements = [item.requirements for item in facts if item.requirements]
+            check = CheckUpgrades(requirements, **get_postgres_recipient(core, target))
+            results = iter(await core.commands.send(check, REQUEST_TIMEOUT_SECONDS))
+            findings += [next(results) if item.requirements else item.findings for item in facts]
+            core.progress.completed_count += len(batch)
     return findings

@@ -124,6 +124,12 @@ async def accept_difference(
     return postgres_admin.DifferencesView(accepted=await send_change(services.core, request, name))
 
 
+@routes.add_route("GET", "/v1/progress")
+async def get_progress(context: AdminContext) -> postgres_admin.ProgressView:
+    """Count the databases that this orchestrator is adopting or checking."""
+    return context.get_services().core.progress.build_view()
+
+
 @routes.add_route("GET", "/v1/doctor")
 async def run_doctor(
     context: AdminContext, query: postgres_admin.DoctorQuery

@@ -15,6 +15,7 @@ from tenantshift.orchestrator.core.heartbeats import HeartbeatTable
 from tenantshift.orchestrator.core.leases import Leases
 from tenantshift.orchestrator.core.pending_releases import PendingReleases
 from tenantshift.orchestrator.core.problems import ProblemRegistry
+from tenantshift.orchestrator.core.progress import ProgressCounter
 from tenantshift.orchestrator.core.retention import Retention
 from tenantshift.orchestrator.core.settings import OrchestratorSettings
 from tenantshift.protocol.environment import Environment
@@ -44,6 +45,7 @@ class OrchestratorCore:
         self.commands = CommandSender(environment.network, self.fleet)
         self._started_at = asyncio.get_running_loop().time()
         self.pending_releases = PendingReleases()
+        self.progress = ProgressCounter()
         self.problems = ProblemRegistry(self.fleet)
         self.problems.register_reporter(self.leases.list_problems)
 

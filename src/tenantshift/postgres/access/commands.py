@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.handoff.ledger import LocalLedger
-from tenantshift.postgres.access.boundary import inspect_grantees, read_boundary, read_role_graph
+from tenantshift.postgres.access.boundary import read_role_graph
 from tenantshift.postgres.access.indirect_roles import read_all_roles
 from tenantshift.postgres.access.logins import record_logins, store_logins
 from tenantshift.postgres.access.restriction import restrict_connections
@@ -25,7 +25,7 @@ from tenantshift.postgres.sql.session import SessionLostError
 from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.postgres.state.role_catalog import build_verifier_change
 from tenantshift.protocol import postgres
-from tenantshift.protocol.access import Boundary, RoleNode
+from tenantshift.protocol.access import RoleNode
 from tenantshift.protocol.errors import NotFoundError, RefusedError, StaleEpochError
 from tenantshift.protocol.gateways import GetRoleVersion
 from tenantshift.protocol.postgres import DatabaseRole, RoleKind
@@ -51,17 +51,6 @@ async def collect_required_roles(
             ):
                 required[role.name] = role
     return required
-
-
-async def collect_boundaries(server: PostgresServer, databases: list[str]) -> dict[str, Boundary]:
-    """Omit the databases that are closed, or have just been renamed."""
-    boundaries = {}
-    for database in databases:
-        with contextlib.suppress(SessionLostError):
-            grantees = await inspect_grantees(server, database)
-            if boundary := await read_boundary(server, database, grantees):
-                boundaries[database] = boundary
-    return boundaries
 
 
 async def read_occupied_graph(server: PostgresServer) -> dict[str, RoleNode]:

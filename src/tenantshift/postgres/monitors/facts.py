@@ -6,7 +6,6 @@ from collections.abc import Container, Iterator, Mapping
 from typing import Any
 
 from tenantshift.postgres.access.commands import (
-    collect_boundaries,
     collect_required_roles,
     list_enabled_roles,
     read_occupied_graph,
@@ -66,7 +65,6 @@ async def collect_facts(
         required_roles=(required_roles := await collect_required_roles(server, databases)),
         role_databases=await find_using_databases(server, required_roles),
         role_graph=await read_occupied_graph(server),
-        boundaries=await collect_boundaries(server, databases),
         stored_password_roles=await asyncio.to_thread(
             lambda: {role.name for role in roles if is_stored_password(role.name, role.verifier)}
         ),

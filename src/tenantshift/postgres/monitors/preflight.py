@@ -10,6 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import map_concurrently
+from tenantshift.postgres.access.boundary import read_boundary, read_unrecorded_grantees
 from tenantshift.postgres.access.indirect_roles import read_all_roles
 from tenantshift.postgres.fencing.write_fence import Fence
 from tenantshift.postgres.monitors.upgrade_preflight import UpgradePreflight
@@ -89,7 +90,9 @@ class Preflight:
                 is_session = await self._pool_modes.read_mode(database) is PoolMode.SESSION
                 cause = "it has session pooling" if is_session else None
                 if not include_requirements:
-                    return preflight.DatabaseFacts(findings, features, disconnection_cause=cause)
+                    grantees = await read_unrecorded_grantees(session)
+                    boundary = await read_boundary(self._server, database, grantees)
+                    return preflight.DatabaseFacts(findings, features, b"", cause, boundary)
                 requirements = await self._read_requirements(session, database, features)
                 if all(finding.severity != "error" for finding in findings):
                     restricted = await self._find_restricted_problems(session, database)

@@ -189,13 +189,18 @@ class ResourceMonitor:
     async def _find_missing_databases(self) -> list[Problem]:
         """A database counts as missing at the second check, because a cutover renames it."""
         driver = self._driver
-        existing = set(await driver.server.fetch_column("SELECT datname FROM pg_database"))
+        existing = driver.usage.sampler.oids.keys()
         previous, state = self._absent_databases, driver.ledger.state
         self._absent_databases = {
-            driver.names.get_name(copy)
+            name
             for copy, entry in state.copies.items()
+            if (name := driver.names.get_name(copy)) not in existing
             if entry.role is CopyRole.ACTIVE and not driver.is_renaming(copy)
-        } - existing
+        }
+        if self._absent_databases:  # The sample can be older than a creation or a rename.
+            query = "SELECT datname FROM pg_database WHERE datname = ANY(%s::name[])"
+            found = await driver.server.fetch_column(query, list(self._absent_databases))
+            self._absent_databases.difference_update(found)
         missing = sorted(self._absent_databases & previous)
         if not missing or state.conversion_started:
             return []
