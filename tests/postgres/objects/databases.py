@@ -166,18 +166,25 @@ class DatabasePair:
         self.write_to_tenant(lines)
         self.write_to_reference(lines)
 
+    def _write_line(self, connection, line):
+        """Returns the connection for the next line."""
+        self._execute_script(connection, line)
+        return connection
+
     @contextlib.contextmanager
     def write_continuously(self):
         """The client has one connection to the gateway, and any error is raised."""
         lines, is_stopped = self._case["during move"], threading.Event()
 
         def repeat_writes():
-            repeat_count = 0
-            with open_connection(self._pooled) as connection:
+            repeat_count, connection = 0, open_connection(self._pooled)
+            try:
                 while not repeat_count or not is_stopped.wait(WRITE_INTERVAL_SECONDS):
                     for line in lines.splitlines():
-                        self._execute_script(connection, line)
+                        connection = self._write_line(connection, line)
                     repeat_count += 1
+            finally:
+                connection.close()
             return repeat_count
 
         with ThreadPoolExecutor(1) as executor:

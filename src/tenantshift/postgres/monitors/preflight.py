@@ -31,6 +31,7 @@ from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.schema.tablespaces import read_used_tablespaces
 from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.state.pool_modes import PoolModes
+from tenantshift.postgres.transfer.restricted.generated_values import find_outdated_values
 from tenantshift.postgres.transfer.trial_restore import TrialRestorer
 from tenantshift.protocol import preflight
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
@@ -123,9 +124,10 @@ class Preflight:
         """Return what prevents a move to a server whose agent is no superuser."""
         blockers = await find_read_blockers(session) if session.is_superuser else []
         blockers += await find_restore_blockers(session)
+        await provide_owner_rights(self._server, database)
+        blockers = blockers or await find_outdated_values(self._server, session)
         if blockers or session.is_superuser:
             return [Finding("error", *item) for item in blockers]
-        await provide_owner_rights(self._server, database)
         return await self._trials.find_restore_problems(session, database)
 
     async def _read_requirements(
@@ -188,7 +190,7 @@ class Preflight:
                         f"those of tenant {request.copy.tenant} are {sorted(known)}"
                     )
                 accepted = accepted | {name} if request.is_accepted else accepted - {name}
-                await unsupported.store_accepted_differences(session, database, accepted)
+                await unsupported.store_accepted_differences(self._server, database, accepted)
         return sorted(accepted)
 
 

@@ -19,7 +19,8 @@ _OWNER_FIX = "give it to one of the tenant's roles with ALTER ... OWNER TO"
 
 _UNREADABLE_OBJECTS_QUERY = f"""
 SELECT format('table %s has forced row security', oid::regclass),
-        format('run ALTER TABLE %s NO FORCE ROW LEVEL SECURITY for the move', oid::regclass)
+        format('run ALTER TABLE %s NO FORCE ROW LEVEL SECURITY for the move, which lets its owner '
+            'read all rows', oid::regclass)
     FROM {_TABLES} AND relrowsecurity AND relforcerowsecurity
 UNION ALL SELECT format('a superuser owns %s', pg_describe_object(catalog, id, 0)), $${_OWNER_FIX}$$
     FROM (SELECT tableoid, oid, relowner FROM {_TABLES}
@@ -90,7 +91,9 @@ SELECT format('extension %I is not trusted', extname), 'drop it for the move'
 UNION ALL SELECT format('only a superuser can create %s', pg_describe_object(catalog, id, 0)),
         'drop it for the move'
     FROM ({_SUPERUSER_OBJECTS}) objects(catalog, id) WHERE {_IS_OWN_OBJECT("catalog, id")}
-UNION ALL SELECT format('a superuser owns %s', pg_describe_object(catalog, id, 0)), $${_OWNER_FIX}$$
+UNION ALL SELECT format('a superuser owns %s', pg_describe_object(catalog, id, 0)),
+        CASE catalog WHEN 'pg_extension'::regclass THEN 'create it again as a role of the tenant'
+        WHEN 'pg_default_acl'::regclass THEN 'revoke them' ELSE $${_OWNER_FIX}$$ END
     FROM ({_OWNED_OBJECTS}
           UNION ALL SELECT tableoid, oid, nspowner FROM pg_namespace WHERE oid = 2200
     ) objects(catalog, id, owner)

@@ -9,7 +9,11 @@ from collections.abc import Callable, Sequence
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.restricted.login import SESSION_SETUP
-from tenantshift.postgres.restricted.script import PINNED_PATH_MARKER, build_restore_scripts
+from tenantshift.postgres.restricted.script import (
+    NEEDS_INLINING,
+    PINNED_PATH_MARKER,
+    build_restore_scripts,
+)
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.index_dependencies import DIRECTLY_CALLED_FUNCTIONS
 from tenantshift.postgres.schema.restore import (
@@ -35,7 +39,7 @@ SELECT p.oid::regprocedure::text, nspname::text, proname::text, p.oid IN (
             classid = ANY('{{pg_attrdef, pg_constraint}}'::regclass[]) OR (classid, objid) IN (
                 SELECT r.tableoid, r.oid FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class
                 WHERE relkind = 'm'))),
-    proconfig::text ~ '{PINNED_PATH_MARKER}',
+    proconfig::text ~ '{PINNED_PATH_MARKER}', {NEEDS_INLINING},
     ARRAY(SELECT lower(split_part(item, '=', 1)) FROM unnest(proconfig) item)
 FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
 WHERE p.oid >= 16384 AND lanpltrusted AND pg_has_role(proowner, 'USAGE')
@@ -81,17 +85,19 @@ class LoginRestore:
             "search_path": settings.statement_values["search_path"],
         }
         rows = await session.fetch_rows(_PINNED_FUNCTIONS_QUERY)
-        for signature, schema, name, is_called, is_pinned, own_names in rows:
+        for signature, schema, name, is_called, is_pinned, needs_inlining, own_names in rows:
             qualified = f"{quote_identifier(schema)}.{quote_identifier(name)}"
             alter = f"ALTER ROUTINE {signature}"
             if is_pinned:
                 own_names.remove("search_path")
                 statements.append(f"{alter} RESET search_path")
-            if is_called or qualified.encode(session.info.encoding) in self._scripts.called_names:
+            encoded = qualified.encode(session.info.encoding)
+            is_inlined = needs_inlining and encoded in self._scripts.indexed_names
+            if (is_called or encoded in self._scripts.called_names) and not is_inlined:
                 for key in (key for key in values if key not in own_names):
                     statements.append(_build_function_setting(alter, key, values[key]))
                     self._setting_resets.append(f"{alter} RESET {quote_identifier(key)}")
-        await self._execute_batches(statements)
+        await self.execute_batches(statements)
 
     async def complete_schema(self, settings: OwnerSettings) -> None:
         """Create everything that follows the rows. The functions keep their lent settings."""
@@ -99,9 +105,9 @@ class LoginRestore:
         await self._run_script(self._scripts.after_rows, [build_setting_statement(values, False)])
 
     async def reset_functions(self) -> None:
-        await self._execute_batches(self._setting_resets)
+        await self.execute_batches(self._setting_resets)
 
-    async def _execute_batches(self, statements: Sequence[str]) -> None:
+    async def execute_batches(self, statements: Sequence[str]) -> None:
         for batch in split_batches(statements, BATCH_STATEMENT_COUNT):
             async with self._admit_statement():
                 await self._sessions[0].execute(*batch)
@@ -112,9 +118,7 @@ class LoginRestore:
         await gather_all(session.execute(*setup) for session in self._sessions if setup)
         for stage in [*await asyncio.to_thread(plan_parallel_stages, pieces), []]:
             end = stage[0][0] if stage else len(pieces)
-            await self._execute_batches(
-                [embed_bytes(piece) for piece in pieces[start:end] if piece]
-            )
+            await self.execute_batches([embed_bytes(piece) for piece in pieces[start:end] if piece])
             groups, start = deque(stage), end
             helpers = self._sessions[1:][: math.ceil(len(stage) / TABLES_PER_SESSION)]
             await gather_all(run_groups(s, pieces, groups, self._admit_statement) for s in helpers)

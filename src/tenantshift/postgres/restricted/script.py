@@ -22,6 +22,9 @@ from tenantshift.postgres.schema.script import (
 PINNED_PATH_MARKER = "pg_tenantshift_import"
 """Ends a `search_path` that a function has only during a restore. No schema can have this name."""
 
+NEEDS_INLINING = "prolang = 14 AND provolatile <> 'i'"
+"""An index can call such an SQL function only if it has no setting, and is therefore inlined."""
+
 # pg_constraint, pg_trigger, pg_rewrite, pg_policy, pg_statistic_ext, pg_publication
 _LATER_CATALOGS = {2606, 2620, 2618, 3256, 3381, 6104}
 _LITERAL = rb"E?(?:'[^']*')++"
@@ -43,6 +46,7 @@ _FOREIGN_KEY = _compile(
     % (QUALIFIED_NAME.pattern, IDENTIFIER)
 )
 _TABLE_CORRECTION = _compile(rb"ALTER (?:SEQUENCE|TABLE ONLY|DOMAIN) ")
+_INDEX = _compile(rb"CREATE (?:UNIQUE )?INDEX ")
 _USES_FUNCTIONS = _compile(
     rb"(?:CREATE (?:UNIQUE )?INDEX|CREATE STATISTICS|ALTER (?:TABLE|DOMAIN)) "
 )
@@ -51,6 +55,7 @@ _PROCEDURES = f"""
 CREATE OR REPLACE PROCEDURE pg_temp.tenantshift_pin_path(id regprocedure) LANGUAGE plpgsql AS $$
 BEGIN
     IF EXISTS (SELECT FROM pg_catalog.pg_proc WHERE oid = id AND pg_has_role(proowner, 'USAGE')
+            AND NOT ({NEEDS_INLINING})
             AND NOT EXISTS (SELECT FROM unnest(proconfig) item WHERE item ^@ 'search_path=')) THEN
         EXECUTE format('ALTER ROUTINE %s SET search_path = public, {PINNED_PATH_MARKER}', id);
     END IF;
@@ -83,6 +88,7 @@ class RestoreScripts(NamedTuple):
     before_rows: list[bytes]
     after_rows: list[bytes]
     called_names: set[bytes]  # at least those of the functions that `after_rows` evaluates
+    indexed_names: set[bytes]  # the same for its indexes
 
 
 def _replace_statement(statement: bytes) -> bytes:
@@ -148,4 +154,5 @@ def build_restore_scripts(dump: bytes, ending: bytes) -> RestoreScripts:
         ],
         [*filter(is_setting, before), *map(_replace_statement, after), _PROCEDURE_REMOVAL],
         set(QUALIFIED_NAME.findall(users)),
+        set(QUALIFIED_NAME.findall(b"".join(filter(_INDEX.match, after)))),
     )

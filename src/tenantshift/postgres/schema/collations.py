@@ -10,7 +10,7 @@ import functools
 import re
 import weakref
 import zlib
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import msgspec
 
@@ -49,8 +49,8 @@ FROM (SELECT oid FROM pg_collation
       WHERE oid >= 16384 AND collnamespace <> 'pg_catalog'::regnamespace
           AND collnamespace NOT IN (
               SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp_'))
-      UNION {USED_COLLATIONS}) used
-JOIN pg_collation c USING (oid), to_jsonb(c) d
+      UNION SELECT to_regcollation(unnest(%s::text[]))::oid UNION {USED_COLLATIONS}) used
+JOIN pg_collation c USING (oid), to_jsonb(c) d WHERE collprovider <> 'd'
 """
 # A letter after a character shows whether it differs from its neighbors only in an accent. Pairs
 # show contractions, numeric order and ignored punctuation. Unicode has no text above U+3FFFF.
@@ -82,13 +82,16 @@ _Items = list[tuple[int, ...]]  # Each begins with a character's code.
 _probes = weakref.WeakKeyDictionary[PostgresServer, dict[tuple[object, ...], bytes]]()
 
 
-async def probe_collations(server: PostgresServer, session: SqlSession) -> dict[str, bytes]:
+async def probe_collations(
+    server: PostgresServer, session: SqlSession, names: Collection[str] = ()
+) -> dict[str, bytes]:
     """Return the sort order and case mappings of each collation that the database uses.
 
+    `names` adds those of objects that it does not have yet.
     The result is cached until PostgreSQL restarts, which an upgrade of a library requires.
     """
     cache, probes = _probes.setdefault(server, {}), {}
-    for row in await session.fetch_rows(_COLLATIONS_QUERY):
+    for row in await session.fetch_rows(_COLLATIONS_QUERY, list(names)):
         name, provider, collate, ctype = row[:4]
         if provider == "c" and {collate, ctype} <= _PLAIN_LOCALES:
             continue
@@ -117,7 +120,7 @@ async def find_changed_characters(
     server: PostgresServer, session: SqlSession, source_probes: Mapping[str, bytes]
 ) -> dict[str, frozenset[str]]:
     """Return the characters that differ in the session's database, by collation."""
-    probes = await probe_collations(server, session) if source_probes else {}
+    probes = await probe_collations(server, session, source_probes) if source_probes else {}
     for name in sorted(source_probes.keys() - probes.keys()):
         if not await session.fetch_value("SELECT to_regcollation(%s)", name):
             raise RefusedError(f"collation {name} is missing on the target: install its locale")

@@ -15,6 +15,7 @@ from tenantshift.postgres.schema.privileges import (
 from tenantshift.postgres.sql.catalog_text import build_restoring_statements
 from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.own_settings import OWN_SETTING_PREFIX, build_own_setting
 from tenantshift.postgres.state.ownership import OWNER_EXPRESSION, build_ownership_statement
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import DatabaseRole
@@ -42,7 +43,13 @@ SELECT json_build_object(
     'settings', (
         SELECT coalesce(
             json_object_agg(coalesce(pg_get_userbyid(nullif(setrole, 0)), ''), setconfig), '{{}}')
-        FROM pg_db_role_setting WHERE setdatabase = d.oid))::text
+        FROM (SELECT setrole, array_agg(item ORDER BY is_stored, position) FROM (
+            SELECT setrole, item, false, position
+            FROM pg_db_role_setting, unnest(setconfig) WITH ORDINALITY items(item, position)
+            WHERE setdatabase = d.oid
+            UNION ALL SELECT 0, concat(name, '=', value), true, rank() OVER (ORDER BY name)
+            FROM tenantshift.stored_settings WHERE database_oid = d.oid
+        ) items(setrole, item, is_stored, position) GROUP BY 1) settings(setrole, setconfig)))::text
 FROM pg_database d WHERE datname = %s
 """
 
@@ -106,7 +113,11 @@ async def apply_properties(
     ]
     for role, settings in properties.settings.items():
         subject = f"ROLE {quote_identifier(role)} IN {target}" if role else target
-        statements += [_build_setting_change(subject, setting) for setting in settings]
+        for name, _, value in (setting.partition("=") for setting in settings):
+            if name.startswith(OWN_SETTING_PREFIX) and not role:
+                statements.append(build_own_setting(database, name, value))
+            else:
+                statements.append(_build_setting_change(subject, f"{name}={value}"))
         statements += build_restoring_statements(settings)
     await server.execute(*statements, build_ownership_statement(database, is_active=False))
     if "ICU_LOCALE" in properties.creation_options:
@@ -141,6 +152,8 @@ async def revoke_properties(server: PostgresServer, database: str) -> None:
     grantees = {grant.grantee and quote_identifier(grant.grantee) for grant in properties.grants}
     await server.execute(
         *(f"REVOKE ALL ON {target} FROM {name or 'PUBLIC'} CASCADE" for name in grantees),
+        "DELETE FROM tenantshift.stored_settings WHERE database_oid = "
+        f"(SELECT oid FROM pg_database WHERE datname = {quote_literal(database)})",
         *(
             f"ALTER ROLE {quote_identifier(r)} IN {target} RESET ALL"
             for r in properties.settings
@@ -171,7 +184,8 @@ async def check_properties(
     for field in DatabaseProperties.__struct_fields__:
         actual_value, expected_value = getattr(actual, field), getattr(expected, field)
         if actual_value != expected_value and field == "settings":  # A value can be a secret.
-            changed = _collect_role_settings(actual) ^ _collect_role_settings(expected)
+            if not (changed := _collect_role_settings(actual) ^ _collect_role_settings(expected)):
+                continue  # Without a superuser, the settings `tenantshift.*` come last.
             names = sorted({setting.partition("=")[0] for _, setting in changed})
             raise RefusedError(f'database "{database}" has settings={names} with unexpected values')
         if actual_value != expected_value:

@@ -13,9 +13,10 @@ from tenantshift.postgres.schema.stored_code import build_callers_query
 from tenantshift.postgres.schema.type_oids import TYPE_PARTS
 from tenantshift.postgres.schema.unnamed_parameters import AMBIGUOUS_PARAMETERS_QUERY
 from tenantshift.postgres.schema.unquoted_names import UNQUOTED_NAMES_QUERY
-from tenantshift.postgres.sql.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.sql.quoting import quote_literal
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.postgres.state.own_settings import build_own_setting, format_own_setting
 from tenantshift.protocol.change_feeds import (
     FEED_APPLICATION_NAME,
     FIRST_EPOCH_SETTING,
@@ -223,8 +224,7 @@ FROM (SELECT * FROM ({_BUILT_IN_OBJECTS}) objects WHERE oid <> ALL(%s::oid[]) OF
     dropped(catalog, id), pg_identify_object(catalog, id, 0)
 """
 _ACCEPTANCE_QUERY = f"""
-SELECT substr(item, strpos(item, '=') + 1) FROM pg_db_role_setting, unnest(setconfig) item
-WHERE (setdatabase, setrole) = ({_DATABASE_OID}, 0) AND starts_with(item, '{ACCEPTANCE_SETTING}=')
+SELECT {format_own_setting("d.oid", ACCEPTANCE_SETTING)} FROM pg_database d WHERE datname = %s
 """
 
 
@@ -298,14 +298,15 @@ async def find_unavoidable_differences(
 
 
 async def read_accepted_differences(session: SqlSession) -> set[str]:
-    with contextlib.suppress(msgspec.DecodeError):
-        value = await session.fetch_value(_ACCEPTANCE_QUERY)
-        return msgspec.json.decode(value or "[]", type=set[str])
+    for (value,) in await session.fetch_maintenance_rows(_ACCEPTANCE_QUERY, session.info.dbname):
+        with contextlib.suppress(msgspec.DecodeError):
+            return msgspec.json.decode(value or "[]", type=set[str])
     return set()
 
 
-async def store_accepted_differences(session: SqlSession, database: str, names: set[str]) -> None:
-    value = quote_literal(msgspec.json.encode(sorted(names)).decode()) if names else "DEFAULT"
-    await session.commit_durably(
-        f"ALTER DATABASE {quote_identifier(database)} SET {ACCEPTANCE_SETTING} = {value}"
-    )
+async def store_accepted_differences(
+    server: PostgresServer, database: str, names: set[str]
+) -> None:
+    value = msgspec.json.encode(sorted(names)).decode() if names else None
+    async with server.borrow_session() as session:
+        await session.commit_durably(build_own_setting(database, ACCEPTANCE_SETTING, value))

@@ -141,6 +141,7 @@ class PostgresServer:
             is_strict = parameters.get("dbname") not in (None, self.maintenance_database)
             session = await SqlSession.connect(self._parameters | parameters, is_strict)
             session.watch_statement = self._lock_waits.watch_statement
+            session.fetch_maintenance_rows = self.fetch_rows
             self._sessions.add(session)
         if self._is_closed:
             self.close()

@@ -133,6 +133,8 @@ class SqlSession:
         self.watch_statement: Callable[[SqlSession], contextlib.AbstractContextManager[object]] = (
             contextlib.nullcontext
         )
+        self.fetch_maintenance_rows: Callable[..., Awaitable[list[tuple[Any, ...]]]]
+        """`PostgresServer.fetch_rows` of the server that has opened this session."""
         self.lock_holders = ""
         """Describes the transactions that the latest statement was seen to wait for."""
         self.is_preemptive = False

@@ -102,6 +102,16 @@ SELECT ARRAY(
         WHERE cfgname = split_part(
             coalesce(%s::text, current_setting('default_text_search_config')), '.', -1))))
 """
+# Only a superuser can read that file. These are frequent words of several languages.
+_COMMON_STOP_WORDS_QUERY = """
+SELECT ARRAY(
+    SELECT word FROM string_to_table('the a an and or of to in on is it for with that this at by '
+        'der die das und ist le la les et de un el los y que en il di che o e', ' ') word
+    WHERE EXISTS (SELECT FROM pg_ts_config c WHERE length(to_tsvector(c.oid, word)) = 0
+        AND cfgname = split_part(
+            coalesce(%s::text, current_setting('default_text_search_config')), '.', -1)
+        AND cfgnamespace = 'pg_catalog'::regnamespace))
+"""
 _FILES_QUERY = "SELECT oid::int8, relfilenode::int8 FROM pg_class WHERE oid = ANY(%s::oid[])"
 _SCAN_COUNTS_QUERY = "SELECT id::int8, pg_stat_get_xact_numscans(id) FROM unnest(%s::oid[]) id"
 _PLANNER_SETTINGS = {
@@ -109,7 +119,6 @@ _PLANNER_SETTINGS = {
     **dict.fromkeys(("enable_seqscan", "enable_indexonlyscan", "enable_hashagg"), "off"),
     **dict.fromkeys(("enable_sort", "enable_incremental_sort"), "off"),
     "standard_conforming_strings": "on",  # The queries' literals are in the standard form.
-    "track_counts": "on",
 }
 # A bitmap that exceeds `work_mem` would find every row of a page.
 _EXECUTION_SETTINGS = {
@@ -210,8 +219,8 @@ class IndexCheck:
                 self.table_names.add(index.table)
         await self._read_file_nodes()
         configuration = self._owner_settings.statement_values.get("default_text_search_config")
-        if session.is_superuser:
-            self._stop_words = await session.fetch_value(_STOP_WORDS_QUERY, configuration)
+        query = _STOP_WORDS_QUERY if session.is_superuser else _COMMON_STOP_WORDS_QUERY
+        self._stop_words = await session.fetch_value(query, configuration)
 
     async def check_rows(self, name: str, condition: str) -> None:
         source = self._reader.get_source(name)
@@ -292,6 +301,8 @@ class IndexCheck:
         statement_values, function_values = self._owner_settings
         timeout = f"{MIN_TIMEOUT_SECONDS + index.size_bytes // MIN_BYTES_PER_SECOND}s"
         settings = statement_values | _PLANNER_SETTINGS | {"statement_timeout": timeout}
+        if self._session.is_superuser:  # Without the counters, the index counts as unchecked.
+            settings["track_counts"] = "on"
         late_settings = _EXECUTION_SETTINGS | statement_values | function_values
         late_settings["gin_fuzzy_search_limit"] = "0"
         assignments = build_setting_statement(late_settings, is_local=True)

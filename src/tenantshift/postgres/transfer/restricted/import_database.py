@@ -12,6 +12,7 @@ from tenantshift.postgres.restricted.owners import join_roles
 from tenantshift.postgres.restricted.restore import LoginRestore
 from tenantshift.postgres.schema.catalog_statistics import analyze_grown_catalogs
 from tenantshift.postgres.schema.detached_storage import MissingValues
+from tenantshift.postgres.schema.environment import CollationCheck
 from tenantshift.postgres.schema.properties import apply_properties, revoke_properties
 from tenantshift.postgres.schema.relation_oids import read_relation_oids, skip_former_oids
 from tenantshift.postgres.schema.restore import PACED_SERVER_SESSION_COUNT
@@ -47,6 +48,10 @@ class RestrictedImportDatabase(ImportDatabase):
         if is_new:
             await self._store_checkpoint(is_closed=False)
 
+    async def _extend_reservation(self) -> None:
+        footprint = await self._context.usage.measure_database(self.name, self.sessions[1])
+        await self._context.extend_reservation(self._copy, footprint)
+
     async def _avoids_former_oids(self) -> bool:
         oids = await read_relation_oids(self.sessions[0])
         self._has_former_oid = not oids.isdisjoint(self._first_step.former_oids)
@@ -72,7 +77,7 @@ class RestrictedImportDatabase(ImportDatabase):
         await join_roles(self._server, step.acting_role_names)
         await revoke_properties(self._server, self.name)
 
-    async def _connect_sessions(self) -> None:
+    async def _open_sessions(self) -> None:
         step, session_count = self._first_step, self._choose_loading_session_count()
         if self.state is ImportState.NEW:
             has_traffic = self._context.usage.has_traffic()
@@ -87,8 +92,13 @@ class RestrictedImportDatabase(ImportDatabase):
             session_count + 1,
             self.sessions.append,
         )
+        await apply_properties(self._server, self.name, step.properties, self._defaults)
 
     async def _create_writer(self, restore: LoginRestore | None = None) -> None:
+        step = self._first_step
+        self.collations = await CollationCheck.create(
+            self._server, self.sessions[0], step.environment, step.properties.client_encoding
+        )
         settings = await read_owner_settings(self._server, self.name, self.sessions[0])
         self.writer = writer = RestrictedWriter(
             self._server, self.name, self.sessions, settings, restore, self._context.pacer

@@ -15,6 +15,15 @@ WHERE attrelid >= 16384 AND relkind = 'r' AND attstorage = 'p' AND typstorage <>
 _LOAD_SUSPENSIONS_QUERY = f"""
 SELECT concat(statement, ' ', suspended), concat(statement, ' ', original)
 FROM ({_STORAGE_SUSPENSIONS.replace("%%", "%")}) changes
+-- A check's function can read a table that is loaded later. The path selects an implicit operator.
+UNION ALL SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname),
+    format('ALTER TABLE %s ADD CONSTRAINT %I %s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %4$L',
+        conrelid::regclass, conname, pg_get_constraintdef(c.oid),
+        obj_description(c.oid, 'pg_constraint'))
+FROM pg_constraint c JOIN pg_class t ON t.oid = conrelid
+WHERE contype = 'c' AND coninhcount = 0 AND (relkind = 'p' OR NOT relhassubclass) AND (
+    SELECT bool_or(refclassid = 'pg_proc'::regclass) > bool_or(refclassid = 'pg_operator'::regclass)
+    FROM pg_depend WHERE (classid, objid) = (c.tableoid, c.oid))
 """
 _SHARED_SUSPENSIONS_QUERY = """
 -- A publication can forbid a write: with a row filter, a column list or no replica identity.

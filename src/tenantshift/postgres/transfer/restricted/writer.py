@@ -95,7 +95,7 @@ class RestrictedWriter(TargetWriter):
         await self._restore.lend_settings(self._owner_settings)
         self._has_writing_code = await session.fetch_value(_HAS_WRITING_CODE_QUERY)
         self._load_suspensions = await read_load_suspensions(session)
-        await session.execute(*(suspension.statement for suspension in self._load_suspensions))
+        await self._restore.execute_batches([s.statement for s in self._load_suspensions])
 
     async def run_step(
         self, step: messages.TableStep, session: SqlSession, comparer: RowComparer
@@ -220,8 +220,8 @@ class RestrictedWriter(TargetWriter):
             await self._round.apply_changes()
             await self._maintenance.run_tasks()
             return
-        await self._sessions[0].execute(*(s.reverse_statement for s in self._load_suspensions))
         before = await self._count_stored_writes()
+        await restore.execute_batches([s.reverse_statement for s in self._load_suspensions])
         await restore.complete_schema(self._owner_settings)
         await self._maintenance.run_tasks()
         check_write_counts(before, await self._count_stored_writes())

@@ -1,0 +1,173 @@
+"""The rounds, the logins and the upgrades of a copy whose agents are no superusers."""
+
+import pytest
+
+from tenantshift.postgres.restricted.login import LOGIN_PREFIX
+from tenantshift.verification.polling import wait_until
+from tests.postgres.objects import test_resumed_copies as resumed
+from tests.postgres.objects.databases import REFERENCE, SOURCE, TARGET, parse_case
+from tests.postgres.objects.restricted_servers import RestrictedPair, run_restricted_servers
+
+FOREIGN_KEYS = """
+-- setup
+CREATE TABLE team (id int PRIMARY KEY, code text UNIQUE, rank int UNIQUE);
+CREATE TABLE member (id int PRIMARY KEY, team_id int REFERENCES team ON DELETE CASCADE,
+  team_code text REFERENCES team (code) ON UPDATE CASCADE ON DELETE SET NULL);
+CREATE TABLE badge (member_id int REFERENCES member ON DELETE RESTRICT, label text);
+CREATE TABLE audit (name text);
+CREATE FUNCTION record() RETURNS trigger LANGUAGE plpgsql
+AS $$ BEGIN INSERT INTO audit VALUES (TG_OP); RETURN NULL; END $$;
+CREATE TRIGGER record AFTER UPDATE OR DELETE ON member EXECUTE FUNCTION record();
+INSERT INTO team SELECT n, 'team ' || n, n FROM generate_series(1, 3000) n;
+INSERT INTO member SELECT n, n % 3000 + 1, 'team ' || n % 2000 + 1 FROM generate_series(1, 6000) n;
+INSERT INTO badge SELECT n, 'first' FROM generate_series(1, 50) n;
+"""
+LAST_CHANGES = {
+    "cascaded delete": "DELETE FROM team WHERE id = 100",
+    "cascaded update": "UPDATE team SET code = 'renamed' WHERE id = 2",
+    "new parent and child": "INSERT INTO team VALUES (-1); INSERT INTO member VALUES (-1, -1)",
+    "exchanged unique values": "UPDATE team SET rank = -rank WHERE id IN (2, 3);"
+    "UPDATE team SET rank = 5 + rank WHERE id IN (2, 3)",
+    "reused referenced value": "UPDATE team SET code = 'renamed' WHERE id = 2;"
+    "UPDATE team SET code = 'team 2' WHERE id = 3",
+    "recreated parent": "DELETE FROM team WHERE id = 200;"
+    "INSERT INTO team VALUES (5000, 'team 200');"
+    "INSERT INTO member VALUES (-1, 5000, 'team 200')",
+}
+# A role that can reset its identity to the agent's can create roles.
+RIGHTS = """
+-- setup
+CREATE FUNCTION check_rights(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+  IF EXISTS (SELECT FROM pg_roles WHERE (rolcreaterole OR rolname = 'pg_monitor')
+      AND pg_has_role(current_user, oid, 'MEMBER')) THEN
+    RAISE 'check_rights runs as %', current_user;
+  END IF;
+  RETURN $1;
+END $$;
+CREATE DOMAIN checked AS int CHECK (check_rights(VALUE) > 0);
+CREATE TABLE item (id serial PRIMARY KEY, value checked DEFAULT 1 CHECK (check_rights(value) > 0),
+  copy int GENERATED ALWAYS AS (check_rights(id)) STORED);
+CREATE INDEX ON item (check_rights(id + check_rights(1)));
+INSERT INTO item DEFAULT VALUES;
+-- during move
+INSERT INTO item DEFAULT VALUES;
+"""
+WRITING_CHECK = """
+-- setup
+CREATE TABLE audit (id int);
+CREATE FUNCTION record(int) RETURNS bool LANGUAGE sql
+AS 'INSERT INTO audit VALUES ($1) RETURNING true';
+CREATE TABLE item (id int PRIMARY KEY CHECK (record(id)));
+"""
+UPGRADED = """
+-- setup
+CREATE EXTENSION unaccent;
+CREATE TYPE period AS RANGE (subtype = date);
+CREATE TABLE city (id serial PRIMARY KEY, name text, parent_id int REFERENCES city, seen period);
+CREATE FUNCTION fold(text) RETURNS text LANGUAGE sql IMMUTABLE
+AS 'SELECT lower(public.unaccent(''public.unaccent'', $1))';
+CREATE INDEX ON city (fold(name));
+GRANT SELECT ON city TO PUBLIC;
+INSERT INTO city (name) VALUES ('Besançon');
+-- during move
+INSERT INTO city (name, parent_id) VALUES ('Málaga', 1);
+-- check
+SET enable_seqscan = off; SELECT id FROM city WHERE fold(name) = 'besancon'
+"""
+
+
+@pytest.fixture(
+    scope="module",
+    params=[
+        pytest.param(((16, 16), ()), id="restricted"),
+        pytest.param(((16, 18), ()), id="16-18", marks=pytest.mark.extended),
+        pytest.param(((17, 17), [SOURCE]), id="superuser-source", marks=pytest.mark.extended),
+        pytest.param(((17, 17), [TARGET]), id="superuser-target", marks=pytest.mark.extended),
+    ],
+)
+def layout(request):
+    (source_version, target_version), launched_names = request.param
+    return {
+        SOURCE: source_version,
+        TARGET: target_version,
+        REFERENCE: source_version,
+    }, launched_names
+
+
+@pytest.fixture(scope="module")
+def servers(layout, create_shared_cluster):
+    with run_restricted_servers(create_shared_cluster, *layout) as servers:
+        yield servers
+
+
+@pytest.fixture
+def versions(layout):
+    return layout[0]
+
+
+@pytest.mark.parametrize("name", LAST_CHANGES)
+def test_last_round_runs_no_action_and_no_trigger(servers, versions, name):
+    pair = RestrictedPair(servers, parse_case(FOREIGN_KEYS))
+    with pair.pause_before_freeze("stream") as operation_id:
+        pair.write_to_both(LAST_CHANGES[name])
+    move = pair.finish_move(operation_id)
+    assert move["phase"] == "succeeded", move["error"]
+    pair.assert_equal_on_source_version(versions)
+
+
+def test_tenant_code_has_no_right_of_the_agent(servers, versions):
+    pair = RestrictedPair(servers, parse_case(RIGHTS))
+    with pair.write_continuously():
+        pair.assert_move_succeeds("stream")
+    pair.assert_equal_on_source_version(versions)
+    query = f"SELECT count(*) FROM pg_roles WHERE starts_with(rolname, '{LOGIN_PREFIX}')"
+    wait_until(lambda: not resumed.fetch_value(servers, TARGET, query), "the logins are dropped")
+
+
+@pytest.mark.parametrize("is_first_round", [True, False])
+def test_check_that_writes_rows_is_refused(servers, layout, is_first_round):
+    if TARGET in layout[1]:
+        pytest.skip("a superuser evaluates no check")
+    pair = RestrictedPair(servers, parse_case(WRITING_CHECK))
+    if is_first_round:
+        pair.write_to_both("INSERT INTO item VALUES (1)")
+        operation_id = pair.start_move("stream")
+    else:
+        with pair.pause_before_freeze("stream") as operation_id:
+            pair.write_to_both("INSERT INTO item VALUES (1)")
+    assert "writes rows" in pair.finish_move(operation_id)["error"]
+    pair.assert_equal()
+
+
+@pytest.mark.parametrize(("server", "strategy"), [(SOURCE, "stream"), (TARGET, "dump")])
+def test_interrupted_copy_is_resumed(servers, versions, server, strategy):
+    pair = RestrictedPair(servers, parse_case(resumed.CASE))
+    pair.accept_announced_differences(["refresh"])
+    with resumed.interrupt_move(servers, pair, server, strategy):
+        changes = resumed.CHANGES
+        pair.write_to_both(changes if server == SOURCE else changes.rpartition("\n")[0])
+        xid = resumed.fetch_value(servers, TARGET, "SELECT pg_current_xact_id()::xid")
+    assert resumed.count_older_items(pair, xid) == 3000 - 30 - 2
+    pair.assert_equal_on_source_version(versions)
+
+
+def test_migration_during_the_move_arrives(servers, versions):
+    pair = RestrictedPair(servers, parse_case(FOREIGN_KEYS))
+    with pair.pause_before_freeze("stream") as operation_id:
+        pair.write_to_both(
+            "ALTER TABLE team ADD size int DEFAULT 4; CREATE TABLE added AS SELECT 1"
+        )
+    move = pair.finish_move(operation_id)
+    assert move["phase"] == "succeeded", move["error"]
+    pair.assert_equal_on_source_version(versions)
+
+
+def test_sessions_end_only_if_a_used_type_gets_another_oid(servers, layout, versions):
+    cases = f"{FOREIGN_KEYS}-- during move\nSELECT * FROM audit", UPGRADED
+    pairs = [RestrictedPair(servers, parse_case(case)) for case in cases]
+    for pair in pairs:
+        assert pair.get_blocked_reason() is None
+        with pair.write_continuously():
+            pair.assert_move_succeeds("stream")
+    assert [pair.reconnection_count for pair in pairs] == [0, int(TARGET not in layout[1])]
+    pairs[1].assert_equal_on_source_version(versions)
