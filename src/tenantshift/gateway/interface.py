@@ -63,7 +63,12 @@ class LeaseState(Protocol):
     def expiry(self) -> float:
         """The end of the lease on the clock `get_boot_time`; infinite without standbys."""
 
-    async def wait_until_valid(self) -> None: ...
+    @property
+    def start_deadline(self) -> float:
+        """No transaction starts after it. It precedes `expiry` while the primary is silent."""
+
+    async def wait_until_valid(self) -> None:
+        """Return once `start_deadline` is in the future."""
 
 
 class QuotaUser(Protocol):

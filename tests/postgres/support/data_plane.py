@@ -58,6 +58,10 @@ def run_password_server():
 class MockLease:
     expiry = math.inf
 
+    @property
+    def start_deadline(self):
+        return self.expiry
+
     async def wait_until_valid(self):
         while self.expiry < get_boot_time():
             await asyncio.sleep(0.005)

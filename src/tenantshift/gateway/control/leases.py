@@ -23,9 +23,13 @@ from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import ServerEndpoint
 from tenantshift.router.postgres_primary import confirm_primary
 from tenantshift.runtime.libpq import NETWORK_TIMEOUTS, Connection, describe_error, open_connection
+from tenantshift.runtime.postgres_probe import probe_postgres
 
 RENEWAL_INTERVAL_SECONDS = 0.5
 AGENT_TIMEOUT_SECONDS = 0.6
+PROBE_AGE_SECONDS = 0.9
+"""A renewal is overdue at this age. If the postmaster is silent too, new transactions are held."""
+PROBE_TIMEOUT_SECONDS = 0.3
 DIRECT_RENEWAL_AGE_SECONDS = 1.25
 """When the agents have renewed nothing for this long, the gateway commits by itself."""
 DIRECT_RENEWAL_INTERVAL_SECONDS = 0.25
@@ -58,10 +62,10 @@ class PrimaryLease:
         self._get_parameters = get_parameters
         self._host, self._port = primary.host, primary.port
         self._timeline = 0
-        self.expiry = math.inf
+        self.expiry = self.start_deadline = math.inf
         self.set_timeline(primary.timeline)
         self._renewal = asyncio.Event()
-        self._is_closed = False
+        self._is_closed = self._is_silent = False
         self._database = "postgres"
         self._superseded_until = 0.0
         self._direct_error: str | None = None
@@ -71,7 +75,7 @@ class PrimaryLease:
     def set_timeline(self, timeline: int) -> None:
         """Require renewals from now on, if the primary has got its first standby."""
         if timeline and not self._timeline:
-            self._timeline, self.expiry = timeline, 0.0
+            self._timeline, self.expiry, self.start_deadline = timeline, 0.0, 0.0
             self._required_since = get_boot_time()
 
     def list_tasks(self) -> list[PeriodicTask]:
@@ -83,15 +87,15 @@ class PrimaryLease:
         ]
 
     async def wait_until_valid(self) -> None:
-        await self._wait_for_expiry(get_boot_time)
+        await self._wait_until(lambda: self.start_deadline > get_boot_time())
 
     async def wait_for_commit(self) -> None:
         """Return once a renewal that started after this call has committed."""
         min_expiry = get_boot_time() + PRIMARY_LEASE_SECONDS
-        await self._wait_for_expiry(lambda: min_expiry)
+        await self._wait_until(lambda: self.expiry > min_expiry)
 
-    async def _wait_for_expiry(self, get_min_expiry: Callable[[], float]) -> None:
-        while self.expiry <= get_min_expiry():
+    async def _wait_until(self, is_renewed: Callable[[], bool]) -> None:
+        while not is_renewed():
             if self._is_closed:
                 raise UnavailableError(f"{self._host}:{self._port} is no longer the primary")
             await self._renewal.wait()
@@ -123,16 +127,36 @@ class PrimaryLease:
 
     def _extend(self, start_time: float) -> None:
         if get_boot_time() >= self._superseded_until:
+            # While its commit hangs, an agent keeps reporting the previous one.
+            is_recent = get_boot_time() - start_time < PROBE_AGE_SECONDS
             self.expiry = max(self.expiry, start_time + PRIMARY_LEASE_SECONDS)
-            self._renewal.set()
-            self._renewal = asyncio.Event()
+            self._set_silence(self._is_silent and not is_recent)
+
+    def _set_silence(self, is_silent: bool) -> None:
+        self._is_silent, self.start_deadline = is_silent, 0.0 if is_silent else self.expiry
+        self._renewal.set()
+        self._renewal = asyncio.Event()
+
+    async def _probe_if_overdue(self) -> None:
+        """A transaction that is sent to a lost primary fails, but one that is held does not."""
+        if self._is_overdue():
+            is_answered = False
+            with contextlib.suppress(TimeoutError):
+                probe = probe_postgres(self._host, self._port)
+                is_answered = await asyncio.wait_for(probe, PROBE_TIMEOUT_SECONDS)
+            self._set_silence(not is_answered and self._is_overdue())
+
+    def _is_overdue(self) -> bool:
+        return 0 < self.expiry - get_boot_time() < PRIMARY_LEASE_SECONDS - PROBE_AGE_SECONDS
 
     async def _ask_agents(self) -> None:
         """Ask both: during a partition, each may have a different primary."""
         endpoint = self._get_endpoint()
         request = ConfirmPrimary(server=endpoint.name, incarnation=endpoint.incarnation)
         calls = [self._ask_agent(item, request) for item in endpoint.addresses if self._timeline]
-        await gather_all([asyncio.sleep(RENEWAL_INTERVAL_SECONDS), *calls])
+        await gather_all(
+            [asyncio.sleep(RENEWAL_INTERVAL_SECONDS), self._probe_if_overdue(), *calls]
+        )
 
     async def _ask_agent(self, address: str, request: ConfirmPrimary) -> None:
         start_time = get_boot_time()
@@ -144,7 +168,7 @@ class PrimaryLease:
                 if start_time > self._superseded_until:
                     logger.warning("primary_superseded", server=request.server, successor=primary)
                 # The successor's wait began before this reply, so it ends before the lease would.
-                self.expiry = min(self.expiry, start_time)
+                self.expiry = self.start_deadline = min(self.expiry, start_time)
                 self._superseded_until = get_boot_time() + SUPERSEDED_SECONDS
             elif primary == own_primary and reply.age_seconds < math.inf:
                 self._database = reply.maintenance_database

@@ -42,6 +42,10 @@ class StandbyLease:
     def expiry(self) -> float:
         return min(self._granted_until, self.primary.lease.expiry)
 
+    @property
+    def start_deadline(self) -> float:
+        return self.expiry
+
     async def wait_until_valid(self) -> None:
         while self.expiry < get_boot_time():
             if self.is_closed:

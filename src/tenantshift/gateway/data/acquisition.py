@@ -6,7 +6,7 @@ Only logins and the gateway's own statements are repeated here, never a client's
 import asyncio
 import contextlib
 from collections.abc import Mapping
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from tenantshift.concurrency.tasks import discard_future
 from tenantshift.gateway.data.backend import Backend
@@ -91,14 +91,29 @@ async def fetch_first_admission(session: "Session", startup: Startup) -> tuple[A
     """Return the facts for a new client's login, and the tenant's generation that they are for."""
     tenant, context, backoff = session.tenant, session.context, _Backoff(session)
     client = startup.role, startup.client_address, startup.uses_tls
+
+    async def repeat_request(target: TenantTarget | None) -> tuple[Admission, int]:
+        while True:
+            try:
+                target, generation = target or await tenant.resolve_target(), tenant.generation
+                return await context.control.fetch_admission(target, *client), generation
+            except TenantshiftError as error:
+                await backoff.wait_after(error)
+            target = None
+
+    known_target = None
     try:
         async with asyncio.timeout(context.settings.queue_timeout_s):
-            while True:
+            while True:  # A request for the former primary, or a delay, would outlast a failover.
+                attempt = asyncio.create_task(repeat_request(known_target))
                 try:
-                    target, generation = await tenant.resolve_target(), tenant.generation
-                    return await context.control.fetch_admission(target, *client), generation
-                except TenantshiftError as error:
-                    await backoff.wait_after(error)
+                    changes: list[asyncio.Future[Any]] = [attempt, tenant.replacement]
+                    await asyncio.wait(changes, return_when=asyncio.FIRST_COMPLETED)
+                    if attempt.done():
+                        return attempt.result()
+                finally:
+                    discard_future(attempt)
+                known_target = tenant.target
     except TimeoutError as error:
         raise convert_error(tenant.name, error) from error
 
@@ -111,7 +126,7 @@ async def acquire_backend(session: "Session") -> tuple[Pool, Backend]:
         failure: Exception | None = None
         try:
             target = target or await tenant.resolve_target()
-            if target.lease.expiry < get_boot_time():
+            if target.lease.start_deadline < get_boot_time():
                 await _wait_for_lease(target)
             await tenant.renew_admission(session.login, target)
             if session.standby_reads and (result := await _check_out_standby(session, target)):

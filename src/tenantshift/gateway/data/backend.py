@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 from tenantshift.concurrency.tasks import discard_future
 from tenantshift.gateway.data.connection import MAX_BUFFER_BYTES, MAX_SLICE_BYTES
-from tenantshift.gateway.data.errors import FatalError, ProtocolError, SqlState
+from tenantshift.gateway.data.errors import FatalError, ProtocolError, SqlState, TerminationError
 from tenantshift.gateway.data.messages import (
     BIND_COMPLETE,
     CLOSE,
@@ -34,10 +34,16 @@ from tenantshift.gateway.data.messages import (
     TERMINATE,
     build_error,
     build_message,
+    parse_error,
     parse_parameter_status,
     unpack_header,
 )
 from tenantshift.gateway.data.own_statements import MAX_INSPECTED_MESSAGE_BYTES, ServerConnection
+from tenantshift.gateway.data.primary_loss import (
+    build_loss_error,
+    can_fail_over,
+    may_have_committed,
+)
 from tenantshift.gateway.interface import TenantTarget, get_boot_time
 from tenantshift.protocol.errors import TenantshiftError
 
@@ -62,6 +68,7 @@ _OPAQUE_KINDS = frozenset((DATA_ROW, COPY_DATA, BIND_COMPLETE))
 _RESULT_DESCRIPTION_KINDS = frozenset((ROW_DESCRIPTION, NO_DATA))
 _COMPLETION_KINDS = frozenset((PARSE_COMPLETE, CLOSE_COMPLETE))
 _ABANDONED_WAIT_FIELD = b"\0RSyncRepWaitForLSN\0"  # The routine's name is never translated.
+_TERMINATION_FIELDS = b"\0VFATAL\0C57P01\0"
 _DEALLOCATION_TAGS = (b"DEALLOCATE ALL\0", b"DISCARD ALL\0")
 _STATEMENT_TAGS = (b"PREPARE\0", b"DEALLOCATE\0", b"DO\0")
 _PREPARATION_TAG = b"PREPARE TRANSACTION\0"
@@ -91,7 +98,7 @@ class Backend(ServerConnection):
         "is_batch_open", "is_cancelling", "is_clean", "is_copy_in", "is_count_uncertain",
         "is_pooled", "is_retired", "key", "last_request_kind", "on_retired", "owner", "parameters",
         "released_at", "sent_batch_count", "sent_close_count", "session", "started_at", "status",
-        "target", "unreceived_bytes", "unsent_bytes",
+        "target", "unanswered_writes", "unreceived_bytes", "unsent_bytes",
     )  # fmt: skip
 
     def __init__(self, target: TenantTarget, key: Hashable) -> None:
@@ -117,6 +124,8 @@ class Backend(ServerConnection):
         self._completed_close_count = 0  # since the last ReadyForQuery
         self._probe_close_counts: set[int] = set()  # `sent_close_count` at each unanswered probe
         self.unsent_bytes = 0  # of a request that is being streamed
+        self.unanswered_writes: list[bytes] = []
+        """The client's first requests since `is_answered` was last true."""
         self.is_copy_in = False
         self.ended_copy_counts = Counter[int]()
         """By batch index: the copies that the client has ended before their CopyInResponse."""
@@ -198,9 +207,9 @@ class Backend(ServerConnection):
     def _mark_retired(self) -> None:
         if not self.is_retired:
             self.is_retired, self.owner = True, None
-            if self.session:
-                message = "the connection to the server has ended"
-                self.session.end_with_error(FatalError(SqlState.CONNECTION_FAILURE, message))
+            if session := self.session:
+                cause = "the connection to the server has ended"
+                session.handle_backend_loss(self, build_loss_error(session, self, cause))
             if self._lease_wait:
                 discard_future(self._lease_wait)
             self.on_retired(self)
@@ -294,7 +303,10 @@ class Backend(ServerConnection):
         except FatalError as error:
             session.send_bytes(b"".join((*parts, data[start:offset])))
             self.unreceived_bytes = 0
-            session.end_with_error(error, is_backend_reusable=False)
+            if isinstance(error, TerminationError):
+                session.handle_backend_loss(self, error)
+            else:
+                session.end_with_error(error, is_backend_reusable=False)
             return
         if offset < size:
             self.buffer += data[offset:]
@@ -325,6 +337,8 @@ class Backend(ServerConnection):
                 self.finished_batch_count, self.awaited_barrier_kind = self.sent_batch_count, 0
             if self.finished_batch_count == self.sent_batch_count:
                 self.is_count_uncertain = self.is_copy_in = False
+                if not (self.is_batch_open or self.unsent_bytes):
+                    self.unanswered_writes.clear()
             if statements.requests or statements.descriptions or statements.described:
                 statements.discard_requests(self.finished_batch_count)
             return is_barrier
@@ -370,6 +384,12 @@ class Backend(ServerConnection):
         """Update the state, and return what the client gets instead of `message`, if anything."""
         if session.obstacle and session.tenant.is_paused and self.is_idle():
             raise session.build_departure_error()  # The fence has terminated the backend.
+        if _TERMINATION_FIELDS in message and can_fail_over(self):
+            error = parse_error(message[HEADER_BYTES:])
+            if self.is_idle():
+                raise TerminationError(error.sqlstate, str(error))
+            if may_have_committed(session, self):  # Its SQLSTATE would invite a retry.
+                raise build_loss_error(session, self, str(error))
         self.is_copy_in, self.has_failed = False, True
         is_refusing, session.statements.is_refusing = session.statements.is_refusing, False
         return _CHANGED_RESULT_ERROR if is_refusing and b"\0C26000\0" in message else b""

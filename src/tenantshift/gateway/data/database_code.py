@@ -10,6 +10,7 @@ from tenantshift.gateway.data.errors import BackendError
 from tenantshift.gateway.data.hidden_state import KEYWORD_PATTERN, MAX_NAME_COUNT, TextFindings
 from tenantshift.gateway.data.messages import build_own_statement
 from tenantshift.gateway.data.relation_oids import FIRST_USER_OID
+from tenantshift.gateway.data.statement_effects import CODE_PATTERN
 from tenantshift.gateway.interface import get_boot_time
 
 MAX_TEXT_LENGTH = 200_000
@@ -54,7 +55,7 @@ texts(catalog, oid, language, text) AS (
     WHERE p.oid >= {FIRST_USER_OID} AND lanname NOT IN ('c', 'internal')
         AND {_IS_SHARED_FUNCTION}
         AND (lanname NOT IN ('sql', 'plpgsql') OR prosrc ~* $1)
-    UNION ALL SELECT 'pg_proc'::regclass, oid, '', 'set ' || array_to_string(proconfig, ' set ')
+    UNION ALL SELECT 'pg_proc'::regclass, oid, '', 'as set ' || array_to_string(proconfig, ' set ')
     FROM pg_proc WHERE oid >= {FIRST_USER_OID} AND proconfig IS NOT NULL
     UNION ALL {_EXPRESSION_QUERIES})
 SELECT pg_describe_object(catalog, oid, 0), language, left(text, {MAX_TEXT_LENGTH}),
@@ -66,7 +67,8 @@ FROM texts
 
 async def _scan_code(backend: Backend) -> TextFindings:
     findings = TextFindings()
-    rows = await backend.read_catalogs(build_own_statement(_CODE_QUERY, KEYWORD_PATTERN))
+    pattern = b"%s|%s" % (KEYWORD_PATTERN, CODE_PATTERN)
+    rows = await backend.read_catalogs(build_own_statement(_CODE_QUERY, pattern))
     for name, language, text, is_truncated, is_in_extension in rows:
         previous_obstacle = findings.obstacle
         if is_in_extension == b"t":
@@ -93,6 +95,7 @@ class DatabaseCode:
         self._checked_at = -math.inf
         self._former_names: set[bytes] = set()
         self._former_obstacle = "", -math.inf  # and the latest time at which it may have existed
+        self._stateful_code_at = -math.inf  # likewise, of code that can change a session
 
     def add_former_code(self, findings: TextFindings) -> None:
         """Record code that the sessions which exist now may run, and a later read may not find."""
@@ -100,6 +103,8 @@ class DatabaseCode:
             self._former_names |= findings.names
         elif not findings.names <= self._former_names:
             findings.add_obstacle(f"over {MAX_NAME_COUNT} custom settings")
+        if findings.can_change_session:
+            self._stateful_code_at = get_boot_time()
         if findings.obstacle:
             self._former_obstacle = findings.obstacle, get_boot_time()
             self._checked_at = -math.inf  # It may still exist for the sessions that start later.
@@ -110,6 +115,12 @@ class DatabaseCode:
     def get_former_obstacle(self, since: float) -> str:
         obstacle, existed_at = self._former_obstacle
         return obstacle if existed_at >= since else ""
+
+    def can_change_session(self, since: float) -> bool:
+        """Return whether any code that is known to have existed after `since` can do that."""
+        findings = self._findings
+        has_former_code = self._stateful_code_at >= since or self.get_former_obstacle(since)
+        return findings.can_change_session or bool(findings.obstacle or has_former_code)
 
     async def check_at_login(self, backend: Backend) -> None:
         """See the code before a deployment replaces it. A failure also fails the later probes."""

@@ -10,6 +10,7 @@ class SqlState(StrEnum):
     INVALID_AUTHORIZATION = "28000"
     INVALID_PASSWORD = "28P01"
     UNKNOWN_DATABASE = "3D000"
+    SERIALIZATION_FAILURE = "40001"  # Applications and frameworks repeat the transaction.
     INSUFFICIENT_PRIVILEGE = "42501"
     TOO_MANY_CONNECTIONS = "53300"
     LIMIT_EXCEEDED = "54000"
@@ -32,6 +33,10 @@ class ProtocolError(FatalError):
 
     def __init__(self, message: str) -> None:
         super().__init__(SqlState.PROTOCOL_VIOLATION, message)
+
+
+class TerminationError(FatalError):
+    """A server has ended a backend. Its shutdown and `pg_terminate_backend` look the same."""
 
 
 class BackendError(FatalError):

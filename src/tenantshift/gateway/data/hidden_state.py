@@ -16,12 +16,13 @@ from tenantshift.gateway.data.dynamic_sql import (
     STRING_PATTERN,
     read_executed_template,
 )
-from tenantshift.gateway.data.messages import FUNCTION_CALL, PARSE
+from tenantshift.gateway.data.messages import FUNCTION_CALL, MAX_NAME_BYTES, PARSE
 from tenantshift.gateway.data.sql_text import (
     find_keyword_ends,
     list_block_bodies,
     remove_comments,
 )
+from tenantshift.gateway.data.statement_effects import can_change_session, can_code_change_session
 
 MAX_NAME_COUNT = 1000
 MAX_CACHED_PARSE_BYTES = 4096
@@ -95,7 +96,12 @@ def _has_keyword(text: bytes) -> bool:
 @functools.lru_cache(maxsize=4096)
 def _is_plain_parse(body: bytes) -> bool:
     """Applications repeat their parameterized statements."""
-    return not _has_keyword(body.lower())
+    text = body.lower()
+    return not (_has_keyword(text) or can_change_session(_get_query(PARSE, text)))
+
+
+def _get_query(kind: int, body: bytes) -> bytes:
+    return body.split(b"\0", 2)[kind == PARSE and b"\0" in body]
 
 
 class TextFindings:
@@ -106,6 +112,8 @@ class TextFindings:
         self.obstacle = ""
         """Describes the first text that can create state which cannot be carried."""
         self.reads_sequences = False  # with `currval` or `lastval`
+        self.can_change_session = False
+        """Whether the texts can change any state of a session, even one that can be carried."""
 
     def scan_text(self, text: bytes, allows_parameters: bool = False) -> bool:
         """Return whether lowercase `text` passes a parameter as the name to `set_config`."""
@@ -133,6 +141,7 @@ class TextFindings:
 
     def scan_code(self, code: bytes, includes_executions: bool) -> None:
         """Scan a lowercase function body."""
+        self.can_change_session = self.can_change_session or can_code_change_session(code)
         # The end of such a string depends on `standard_conforming_strings`.
         if b"\\'" in code:
             offsets = [match.end() for match in _find_execution_hints(code)]
@@ -171,6 +180,9 @@ class RequestScanner(TextFindings):
         """Whether the client's SQL has named a prepared statement or their view."""
         self.setting_statements: set[bytes] = set()
         """The prepared statements whose parameters can be the names of settings."""
+        self.stateful_statements: set[bytes] = set()
+        """The prepared statements that can change the session. They include those above."""
+        self.can_change_session = True  # since the state was last read
         self.stream_tail = b""
         """The end of the latest part of a streamed text, if it continues."""
 
@@ -180,23 +192,37 @@ class RequestScanner(TextFindings):
 
     def scan_message(self, kind: int, body: bytes, is_streamed: bool, may_be_skipped: bool) -> None:
         """Apply a Query, Parse or FunctionCall. With `is_streamed`, `body` is its first part."""
-        if self.setting_statements and body.startswith(b"\0") and not may_be_skipped:
+        if self.stateful_statements and body.startswith(b"\0") and not may_be_skipped:
             self.setting_statements.discard(b"")
+            self.stateful_statements.discard(b"")
         if kind == FUNCTION_CALL:
+            self.can_change_session = True
             if body.startswith(_STATEFUL_FUNCTION_OIDS):
                 self.add_obstacle(_COMPUTED_NAME)
         elif is_streamed:
+            self._record_stateful_text(kind, body)
             self.scan_part(body, is_last=False)
-        elif kind == PARSE and len(body) <= MAX_CACHED_PARSE_BYTES and _is_plain_parse(body):
-            pass
-        elif _has_keyword(text := body.lower()):
-            query = text.split(b"\0", 2)[kind == PARSE and b"\0" in text]
+        elif not (kind == PARSE and len(body) <= MAX_CACHED_PARSE_BYTES and _is_plain_parse(body)):
+            self._scan_whole_text(kind, body, body.lower())
+
+    def _scan_whole_text(self, kind: int, body: bytes, text: bytes) -> None:
+        is_known = self.can_change_session and kind != PARSE
+        if not is_known and can_change_session(_get_query(kind, text)):
+            self._record_stateful_text(kind, body)
+        if _has_keyword(text):
+            query = _get_query(kind, text)
             if self._scan_query(query, kind == PARSE and bool(_match_query(query))):
                 self.setting_statements.add(body.partition(b"\0")[0])
+                self._record_stateful_text(kind, body)
             count = len(self.setting_statements)
             if count > MAX_NAME_COUNT or (count and self.executes_statements):
                 self.add_obstacle(_COMPUTED_NAME)
                 self.setting_statements.clear()
+
+    def _record_stateful_text(self, kind: int, body: bytes) -> None:
+        self.can_change_session = True
+        if kind == PARSE and len(self.stateful_statements) <= MAX_NAME_COUNT:
+            self.stateful_statements.add(body.partition(b"\0")[0][:MAX_NAME_BYTES])
 
     def scan_part(self, part: bytes, is_last: bool) -> None:
         text = self.stream_tail + part.lower()
@@ -210,6 +236,9 @@ class RequestScanner(TextFindings):
         """Record the parameters that have the form of a custom setting's name."""
         try:
             _, statement, rest = body.split(b"\0", 2)
+            statements = self.stateful_statements
+            if statement[:MAX_NAME_BYTES] in statements or len(statements) >= MAX_NAME_COUNT:
+                self.can_change_session = True
             if statement not in self.setting_statements:
                 return
             offset = 2 + 2 * _unpack_count(rest)[0]

@@ -17,6 +17,7 @@ from tenantshift.gateway.data.context import Context
 from tenantshift.gateway.data.errors import FatalError, ProtocolError, SqlState
 from tenantshift.gateway.data.login import CancelRequest, Login, Startup, read_startup
 from tenantshift.gateway.data.messages import pack_integer
+from tenantshift.gateway.data.primary_loss import build_loss_error, can_fail_over
 from tenantshift.gateway.data.replication.relay import relay_replication
 from tenantshift.gateway.data.session import Session
 from tenantshift.gateway.data.tenant import POLL_INTERVAL_SECONDS, Tenant
@@ -283,14 +284,14 @@ class Proxy:
             self._context.remove_unused_budgets()
 
     def _sweep_tenant(self, tenant: Tenant, now: float) -> None:
-        self._close_expired_backends(tenant, now)
+        self._sweep_backends(tenant, now)
         tenant.remove_unused_pools()
         if tenant.throttle and tenant.throttle.expiry < now:
             tenant.set_throttle(None)
         if not (tenant.is_paused or tenant.throttle or tenant.has_connections()):
             del self._tenants[tenant.name]
 
-    def _close_expired_backends(self, tenant: Tenant, now: float) -> None:
+    def _sweep_backends(self, tenant: Tenant, now: float) -> None:
         oldest_release = now - self._context.settings.idle_backend_timeout_s
         for backend in tenant.list_backends():
             if backend.is_pooled and backend.released_at < oldest_release:
@@ -301,6 +302,8 @@ class Proxy:
                 and now - backend.target.lease.expiry > LEASE_GRACE_SECONDS
             ):
                 message = f"the primary of server {backend.target.server} has not been confirmed"
-                backend.session.end_with_error(FatalError(SqlState.CONNECTION_FAILURE, message))
+                backend.session.end_with_error(build_loss_error(backend.session, backend, message))
             elif backend.buffer:  # The backend may have got another lease meanwhile.
                 backend.flush_replies()
+            elif backend.session and can_fail_over(backend):
+                backend.session.save_state(now)

@@ -38,6 +38,12 @@ from tenantshift.gateway.data.messages import (
 )
 from tenantshift.gateway.data.parameters import SessionParameters
 from tenantshift.gateway.data.pools import BURST_GAP_SECONDS, Pool
+from tenantshift.gateway.data.primary_loss import (
+    MAX_UNANSWERED_WRITE_COUNT,
+    build_loss_error,
+    can_fail_over,
+    can_outlast_backend,
+)
 from tenantshift.gateway.data.relation_oids import RelationOids
 from tenantshift.gateway.data.session_state import SessionState
 from tenantshift.gateway.data.standby_reads import StandbyReads
@@ -224,21 +230,38 @@ class Session(Connection):
         The task's result says whether it has. The session takes the backend again if it is still
         there at its next transaction.
         """
+        return self._start_exchange(lambda backend: self._probe_backend(backend, is_moving))
 
-        async def probe_backend(backend: Backend) -> bool:
-            try:
-                self.obstacle = await read_session_state(self, backend, is_moving)
-            except BackendError as error:
-                if not backend.is_idle():  # A timeout has failed the probe's own rollback.
-                    raise
-                self.obstacle = f"state that could not be read ({error})"
-            if is_releasable := not (self.obstacle or backend.buffer):
-                self._probed_at = (-1, False)
-            else:
-                self.is_pinned, self._probed_at = True, (backend.sent_batch_count, is_moving)
-            return is_releasable
+    def save_state(self, now: float) -> None:
+        """Read the state of an idle session if it may have changed, and keep the backend."""
 
-        return self._start_exchange(probe_backend)
+        async def probe_and_keep(backend: Backend) -> bool:
+            await self._probe_backend(backend, is_moving=False)
+            return False
+
+        backend, state = self.backend, self.state
+        if not (backend and state) or self.tenant.is_paused or self.held_since:
+            return
+        is_usable = backend.target.lease.start_deadline > now
+        if is_usable and self.is_reclaimable() and state.start_save(backend, now):
+            self._start_exchange(probe_and_keep)
+
+    async def _probe_backend(self, backend: Backend, is_moving: bool) -> bool:
+        """Return whether all of the session's state has been read, and can be carried."""
+        started_at = get_boot_time()
+        try:
+            self.obstacle = await read_session_state(self, backend, is_moving)
+        except BackendError as error:
+            if not backend.is_idle():  # A timeout has failed the probe's own rollback.
+                raise
+            self.obstacle = f"state that could not be read ({error})"
+        if self.state:
+            self.state.record_read(backend, started_at, self.obstacle)
+        if is_releasable := not (self.obstacle or backend.buffer):
+            self._probed_at = (-1, False)
+        else:
+            self.is_pinned, self._probed_at = True, (backend.sent_batch_count, is_moving)
+        return is_releasable
 
     def is_saved_listener(self) -> bool:
         """Return whether a pause has read all of the session's state, and it has a `LISTEN`."""
@@ -327,12 +350,15 @@ class Session(Connection):
         """Leave the former primary, and end the session if it cannot continue on `target`."""
         if not self._is_relaying:
             return
-        if self.backend or self.exchange:
+        is_failover = target is not None and target.location.epoch == self._epoch
+        if (backend := self.backend) and is_failover and can_outlast_backend(self, backend):
+            self._leave_lost_backend(backend)
+        elif backend or self.exchange:
             error = self.build_departure_error()
             # Only an idle session knows that its last statement has not been applied.
-            if self.backend and not self.backend.is_idle():
-                message = f'database "{self.tenant.name}" has left its server; reconnect'
-                error = FatalError(SqlState.CONNECTION_FAILURE, message)
+            if backend and (not backend.is_idle() or (is_failover and can_fail_over(backend))):
+                cause = f'database "{self.tenant.name}" has left its server'
+                error = build_loss_error(self, backend, cause)
             self.end_with_error(error, is_backend_reusable=False)
             return
         if target and self.is_greeted and target.location.epoch != self._epoch:
@@ -346,6 +372,33 @@ class Session(Connection):
         if self.task and self.task is not asyncio.current_task():
             self._cancel_wait()
             asyncio.get_running_loop().call_soon(self.continue_requests)
+
+    def handle_backend_loss(self, backend: Backend, error: FatalError) -> None:
+        """End the session with `error`, unless it can wait for another primary."""
+        if not (can_fail_over(backend) and can_outlast_backend(self, backend)):
+            self.end_with_error(error, is_backend_reusable=False)
+            return
+        self._leave_lost_backend(backend)
+        self._cancel_wait()
+        self.task = self.context.start_task(self._wait_for_failover(backend.target, error))
+
+    def _leave_lost_backend(self, backend: Backend) -> None:
+        assert self.state
+        self.state.record_loss(backend)
+        self._detach_backend(backend)
+        self.last_backend, self._probed_at = None, (-1, False)
+        backend.abort()
+
+    async def _wait_for_failover(self, target: TenantTarget, error: FatalError) -> None:
+        """If the same primary commits again, only this backend has been terminated."""
+        self.wait_reason = "its primary has failed"
+        try:
+            await self.context.control.wait_for_quorum(target)
+        except TenantshiftError:
+            self.task = None
+            self.continue_requests()
+        else:
+            self.end_with_error(error)
 
     def enforce_timeouts(self, now: float) -> None:
         settings = self.context.settings
@@ -458,7 +511,7 @@ class Session(Connection):
                     if kind in _TEXT_KINDS:
                         body = data[offset + HEADER_BYTES : end]
                         scanner.scan_message(kind, body, end > size, backend.is_batch_open)
-                    elif kind == BIND and scanner.setting_statements:
+                    elif kind == BIND and scanner.stateful_statements:
                         scanner.scan_bind(data[offset + HEADER_BYTES : end])
                 if kind in statements.inspected_kinds:
                     if self.relation_oids.former_oids and kind in (QUERY, PARSE):
@@ -496,6 +549,8 @@ class Session(Connection):
         if backend := self.backend:
             if offset > size:
                 backend.unsent_bytes = offset - size
+            if data and len(backend.unanswered_writes) < MAX_UNANSWERED_WRITE_COUNT:
+                backend.unanswered_writes.append(data)
             if parts or data:
                 backend.send_bytes(b"".join((*parts, data[start:])) if parts else data)
             if probe:
@@ -553,7 +608,7 @@ class Session(Connection):
         reads = self.standby_reads
         if reads and backend and reads.is_misplaced(backend) and self._leave_instance(backend):
             return False
-        if backend is None or backend.target.lease.expiry < now:
+        if backend is None or backend.target.lease.start_deadline < now:
             self._hold_transaction(is_waiting=True)
             return False
         if backend.is_pooled:

@@ -22,6 +22,9 @@ from tenantshift.gateway.interface import get_boot_time
 
 TRANSIENT_OBJECT_SECONDS = 10.0
 """A cursor or temporary object that lasts longer counts as permanent, and holds no cutover."""
+MIN_SAVE_DELAY_SECONDS = 0.5
+MAX_SAVE_DELAY_SECONDS = 8.0
+"""The time between two reads for a possible failover doubles up to this."""
 
 # It precedes the probe's own `SET LOCAL search_path`. $1 has the names of the role's and database's
 # defaults, because a new backend would get their current values.
@@ -120,6 +123,41 @@ class SessionState:
         """
         self._restored_names: set[bytes] | None = None  # None before the first probe
         self._assignments = b""  # the messages that restore the settings
+        self._saved_at = self._save_attempted_at = self.started_at
+        self._save_delay_seconds = MIN_SAVE_DELAY_SECONDS
+        self._saved_batch_count = 0  # the backend's `sent_batch_count` at the latest read
+        self._needs_code_check = False
+
+    def is_saved(self, backend: Backend) -> bool:
+        """Return whether the state is that of its latest read, as far as the code is known."""
+        if self.scanner.can_change_session or self.scanner.obstacle:
+            return False
+        is_unused = backend.sent_batch_count == self._saved_batch_count
+        return is_unused or not self._code.can_change_session(self._saved_at)
+
+    def record_read(self, backend: Backend, started_at: float, obstacle: str) -> None:
+        self.scanner.can_change_session = bool(obstacle)
+        self._saved_at, self._saved_batch_count = started_at, backend.sent_batch_count
+
+    def start_save(self, backend: Backend, now: float) -> bool:
+        """Return whether the state should be read now, in case the primary is lost."""
+        if now - self._save_attempted_at < self._save_delay_seconds or self.is_saved(backend):
+            return False
+        self._save_attempted_at = now
+        self._save_delay_seconds = min(2 * self._save_delay_seconds, MAX_SAVE_DELAY_SECONDS)
+        return True
+
+    def record_loss(self, backend: Backend) -> None:
+        self._needs_code_check = backend.sent_batch_count != self._saved_batch_count
+
+    async def check_code(self, backend: Backend) -> None:
+        """Raise `FatalError` if a lost backend may have run code that only a new one shows."""
+        if self._needs_code_check:
+            await self._code.read_findings(backend)
+            if self._code.can_change_session(self._saved_at):
+                message = "the primary has failed, and a function may have changed the session"
+                raise FatalError(SqlState.ADMIN_SHUTDOWN, f"{message}; reconnect")
+        self._needs_code_check, self._saved_batch_count = False, backend.sent_batch_count
 
     async def check_defaults(self, backend: Backend) -> None:
         """Raise `FatalError` if a new `backend` has a default that the session cannot override."""

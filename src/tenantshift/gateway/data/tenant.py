@@ -65,6 +65,8 @@ class Tenant:
         self.target: TenantTarget | None = None
         self.generation = 0
         """Increases whenever the backends are closed because of another copy or primary."""
+        self.replacement: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        """Completes when another copy or primary replaces that of `target`."""
         self.sessions: set[Session] = set()
         self.pools: dict[Hashable, Pool] = {}  # by role, or by role and standby
         self.standby_reads = StandbyReads(context)
@@ -143,6 +145,9 @@ class Tenant:
                         backend.target = target
             return
         self.generation += 1
+        if old:
+            self.replacement.set_result(None)
+            self.replacement = asyncio.get_running_loop().create_future()
         self._admissions = {}
         pools, self.pools = self.pools.values(), {}
         self._closed_pools += pools

@@ -68,6 +68,7 @@ async def restore_session(session: "Session", backend: Backend) -> None:
     state, statements = session.state, session.statements
     if state:
         await state.check_defaults(backend)
+        await state.check_code(backend)
     if messages := (state.build_assignments() if state else b"") + statements.build_placeholders():
         try:
             await backend.run_batches(finish_own_batch(messages), 1)
