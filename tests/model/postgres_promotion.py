@@ -168,7 +168,7 @@ class PromotionModel:
         return can_recover(self, start, self._is_settled, self._recoverable_states)
 
     def _is_settled(self, state):
-        statuses = self._list_statuses(state)
+        statuses = self.list_statuses(state)
         if state.violation or all(status.is_ready for status in statuses):
             return True
         return any(
@@ -193,7 +193,7 @@ class PromotionModel:
             if item.is_standby
         )
 
-    def _list_statuses(self, state):
+    def list_statuses(self, state):
         return [
             self._build_status(item, self._is_streaming(state, item)) for item in state.instances
         ]
@@ -250,7 +250,7 @@ class PromotionModel:
     def generate_steps(self, state):
         if state.violation:
             return []
-        statuses = self._list_statuses(state)
+        statuses = self.list_statuses(state)
         steps = [("power_loss", state._replace(instances=tuple(map(restart, state.instances))))]
         for index, name in enumerate(NAMES[: self._count]):
             others = [other for other in range(self._count) if other != index]
