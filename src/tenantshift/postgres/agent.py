@@ -49,6 +49,7 @@ from tenantshift.router.orchestrators import OrchestratorClient
 PROBE_INTERVAL_SECONDS = 0.25
 ASSIGNMENT_INTERVAL_SECONDS = 5.0
 SILENCE_TIMEOUT_SECONDS = 2.0
+SILENCE_CHECK_SECONDS = 1.0
 
 logger = structlog.get_logger()
 
@@ -115,7 +116,7 @@ class Agent:
                     if repr(error) != self._problem:
                         logger.exception("agent_failed")
                     self._set_problem(repr(error))
-                await self._election.wakeup.wait(PROBE_INTERVAL_SECONDS)
+                await self._election.wait_for_change(PROBE_INTERVAL_SECONDS)
 
     def build_report(self) -> membership.MemberReport:
         return membership.MemberReport(
@@ -252,7 +253,14 @@ class Agent:
             runs_at_start=True,
             wakeup=self._election.wakeup,
         )
-        await primary.run_tasks([assignment_task])
+
+        async def check_silence() -> None:
+            self._election.set_silent_server(server if self._is_server_silent() else None)
+
+        silence_task = PeriodicTask(
+            "watching a silent server", SILENCE_CHECK_SECONDS, check_silence
+        )
+        await primary.run_tasks([assignment_task, silence_task])
 
     async def _follow_assignment(self, primary: AgentPrimary) -> None:
         assignment = self._election.require_incarnation(primary.incarnation)

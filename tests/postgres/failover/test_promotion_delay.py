@@ -77,7 +77,7 @@ def test_patroni_keeps_the_delay_and_no_lease_is_granted_while_it_overrides_that
     cluster.start()
     for instance in (old_primary, new_primary):
         with connect_to_instance(cluster, instance) as connection:
-            assert fetch_value(connection, SHOW_COMMAND) == f"{CLOSING_PREFIX}sleep 4"
+            assert fetch_value(connection, SHOW_COMMAND) == f"{CLOSING_PREFIX}sleep 4; true"
 
     setting = "postgresql.recovery_conf.recovery_end_command=pwd"
     with contextlib.closing(connect_to_tenant(cluster, tenant)) as pooled:

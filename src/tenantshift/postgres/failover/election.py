@@ -18,11 +18,12 @@ from tenantshift.postgres.failover.peers import probe_agents
 from tenantshift.postgres.failover.promotion_notice import PromotionNotice
 from tenantshift.postgres.failover.running_instances import has_running_instance
 from tenantshift.postgres.failover.stale_primary import PrimaryCheck
+from tenantshift.postgres.failover.standby_watch import StandbyWatch
 from tenantshift.postgres.failover.superseded_primary import list_rival_primaries
 from tenantshift.postgres.fencing.closed_databases import close_old_disk
 from tenantshift.postgres.sql.hosts import PrimaryHost, connect_to_primaries
 from tenantshift.postgres.sql.server import PostgresServer
-from tenantshift.postgres.sql.session import SqlSession
+from tenantshift.postgres.sql.session import SessionLostError, SqlSession
 from tenantshift.postgres.state.ledger_store import read_identity, start_generation
 from tenantshift.postgres.state.settings import AgentSettings
 from tenantshift.postgres.state.standbys import LEAVE_FORK_SEGMENT
@@ -65,6 +66,9 @@ class AgentElection:
         self.has_lost_ledger = False
         """Whether the disk has no ledger, although agents have served this server before."""
         self.promotion = PromotionNotice()
+        self._standbys = StandbyWatch(get_connection_parameters, self._handle_promotion)
+        self._silent_server: PostgresServer | None = None
+        self._has_new_primary = False
         self.is_leading = self.is_peer_serving = False
         self.is_peer_current = False
         """Whether the peer serves the generation of `known_position`."""
@@ -104,7 +108,28 @@ class AgentElection:
         if self.is_peer_serving != any(status.is_serving for status in statuses):
             self.is_peer_serving = not self.is_peer_serving
             self._control_plane.report_change()
-        return any(status.is_leading for status in statuses)
+        if is_peer_leading := any(status.is_leading for status in statuses):
+            self._standbys.stop()
+        return is_peer_leading
+
+    async def wait_for_change(self, timeout_seconds: float) -> None:
+        if not self._has_new_primary:
+            await self.wakeup.wait(timeout_seconds)
+        self._has_new_primary = False
+
+    def set_silent_server(self, server: PostgresServer | None) -> None:
+        """The generation of a `server` that does not answer ends once a standby is promoted."""
+        self._silent_server = server
+        if server:
+            self._standbys.start()
+        else:
+            self._standbys.stop()
+
+    def _handle_promotion(self) -> None:
+        if self._silent_server:
+            self._silent_server.close()
+        self._has_new_primary = True
+        self.wakeup.notify()
 
     def require_incarnation(self, incarnation: int) -> ServerAssignment:
         if self.assignment is None or self.assignment.incarnation != incarnation:
@@ -115,7 +140,22 @@ class AgentElection:
         self, assignment: ServerAssignment
     ) -> tuple[PostgresServer, PrimaryHost] | None:
         """Return None if the other agent is the primary."""
-        async with connect_to_primaries(self._get_connection_parameters()) as primaries:
+        is_primary_missing = False
+        try:
+            return await self._start_generation(assignment)
+        except SessionLostError:
+            is_primary_missing = True
+            self._standbys.start()
+            raise
+        finally:
+            if not is_primary_missing:
+                self._standbys.stop()
+
+    async def _start_generation(
+        self, assignment: ServerAssignment
+    ) -> tuple[PostgresServer, PrimaryHost] | None:
+        parameters = self._get_connection_parameters()
+        async with connect_to_primaries(parameters, self._standbys.is_silent) as primaries:
             host, session = primaries[0], primaries[0].session
             await (check := PrimaryCheck(session, host)).compare_standbys()
             asyncio.get_running_loop().call_later(TAKEOVER_TIMEOUT_SECONDS, session.close)
@@ -158,11 +198,15 @@ class AgentElection:
             if session.is_superuser:
                 await session.execute(LEAVE_FORK_SEGMENT)
             await check.admit_standbys()
+            if check.has_gates:
+                self._standbys.request_reconnections()
             generation = takeover.choose_generation(
                 max(stored_generation, last_position.generation), assignment, host.timeline
             )
             notify_clients = partial(self.promotion.publish, assignment, host, generation)
-            await takeover.wait_for_lease_expiry(host, stored, notify_clients)
+            await takeover.wait_for_lease_expiry(
+                host, stored, check.is_synchronous_patroni, notify_clients
+            )
             await start_generation(session, stored, assignment, generation, host.timeline, claim)
             self._is_peer_reachable = False  # The peer is not probed while this agent serves.
             version, capabilities = session.major_version, host.capabilities

@@ -58,10 +58,26 @@ def has_promotion_delay(command: str) -> bool:
 
 def add_promotion_delay(command: str) -> str:
     """Return `command` with the closing prefix and the delay, each once."""
-    command = command.removeprefix(CLOSING_PREFIX)
+    command = "" if command == DELAY_COMMAND else command.removeprefix(CLOSING_PREFIX)
     if not has_promotion_delay(command):
-        command = f"{DELAY_COMMAND}; {command}" if command else DELAY_COMMAND
+        command = f"{DELAY_COMMAND}; {command or 'true'}"
     return CLOSING_PREFIX + command
+
+
+def is_interruptible(command: str) -> bool:
+    """PostgreSQL exits if a signal has ended the last part of `command`."""
+    rest = command.removeprefix(f"{CLOSING_PREFIX}{DELAY_COMMAND}; ")
+    return rest != command and bool(rest.strip())
+
+
+def build_interruption_command(startup_pid: int) -> str:
+    """Return a shell command that ends the delay of the startup process `startup_pid`."""
+    return (
+        f"for s in $(cat /proc/{startup_pid}/task/{startup_pid}/children); do "
+        "for c in $(cat /proc/$s/task/$s/children); do "
+        f"test \"$(tr '\\0' ' ' < /proc/$c/cmdline)\" = '{DELAY_COMMAND} ' && kill $c; "
+        "done; done 2> /dev/null; true"
+    )
 
 
 class PromotionDelayMonitor:

@@ -101,8 +101,17 @@ class PrimaryCheck:
         if error:
             raise error
 
+    @property
+    def has_gates(self) -> bool:
+        return self._primary.is_superuser and not self._is_launched
+
+    @property
+    def is_synchronous_patroni(self) -> bool:
+        """Whether the operator's Patroni has promoted it, and requires standbys for commits."""
+        return self.has_gates and self._has_patroni and not self.may_lack_commits
+
     async def admit_standbys(self) -> None:
-        if self._is_launched or not self._primary.is_superuser:
+        if not self.has_gates:
             return
         with close_after_timeout(self._primary, CHECK_TIMEOUT_SECONDS):
             if self._current != self._stored:

@@ -29,6 +29,10 @@ _FOLLOWERS_QUERY = (
 )
 
 
+async def count_followers(primary: SqlSession) -> int:
+    return int(await primary.fetch_value(_FOLLOWERS_QUERY))
+
+
 async def is_replaced(old: SqlSession, new: SqlSession, instance_count: int) -> bool:
     """Return whether the primary `old` can commit no more, and `new` can, and has its commits.
 
@@ -39,7 +43,7 @@ async def is_replaced(old: SqlSession, new: SqlSession, instance_count: int) -> 
         if synchronous_count < parse_synchronous_standbys(setting).quorum_size:
             return False
         ((setting, synchronous_count),) = await old.fetch_rows(_QUORUM_QUERY)
-        other_count = instance_count - 2 - await new.fetch_value(_FOLLOWERS_QUERY)
+        other_count = instance_count - 2 - await count_followers(new)
         if max(synchronous_count, other_count) >= parse_synchronous_standbys(setting).quorum_size:
             return False
         old_identity, new_identity = await read_identity(old), await read_identity(new)

@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Callable
 
+from tenantshift.postgres.failover import promotion_delay
+from tenantshift.postgres.failover.superseded_primary import count_followers
 from tenantshift.postgres.sql.hosts import PrimaryHost, describe_superseded_primary
 from tenantshift.postgres.sql.server import APPLICATION_NAME
 from tenantshift.postgres.sql.session import SqlSession
@@ -80,15 +82,31 @@ def check_single_primary(primaries: list[PrimaryHost], stored: StoredIdentity | 
 
 
 async def wait_for_lease_expiry(
-    host: PrimaryHost, stored: StoredIdentity | None, notify_clients: Callable[[], None]
+    host: PrimaryHost,
+    stored: StoredIdentity | None,
+    is_synchronous_patroni: bool,
+    notify_clients: Callable[[], None],
 ) -> None:
-    """Once `host` has committed, the primary that it superseded can grant no further lease."""
-    if _is_newly_promoted(host, stored):
-        await host.session.commit_durably(CONFIRM_PRIMARY)
-        notify_clients()
-        query = "SELECT current_setting(%s, true)"
-        if await host.session.fetch_value(query, FENCED_TIMELINE_SETTING) != str(host.timeline - 1):
-            await asyncio.sleep(PRIMARY_LEASE_SECONDS)
+    """Once `host` has committed, the primary that it superseded can grant no further lease.
+
+    The promotion's own delay has covered each lease whose commit `host` has. With synchronous
+    standbys that is every lease, once all of them follow `host`.
+    """
+    if not _is_newly_promoted(host, stored):
+        return
+    session, get_time = host.session, asyncio.get_running_loop().time
+    await session.commit_durably(CONFIRM_PRIMARY)
+    notify_clients()
+    deadline, query = get_time() + PRIMARY_LEASE_SECONDS, "SELECT current_setting(%s, true)"
+    if await session.fetch_value(query, FENCED_TIMELINE_SETTING) == str(host.timeline - 1):
+        return
+    was_delayed = is_synchronous_patroni and promotion_delay.has_promotion_delay(
+        await session.fetch_value(query, promotion_delay.SETTING)
+    )
+    while get_time() < deadline:
+        if was_delayed and await count_followers(session) >= len(host.other_hosts) - 1:
+            return
+        await asyncio.sleep(ACTIVITY_POLL_SECONDS)
 
 
 async def is_generation_active(session: SqlSession, generation: int) -> bool:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
-from collections.abc import AsyncIterator, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import psycopg
@@ -46,10 +46,10 @@ class PrimaryHost(NamedTuple):
     capabilities: ServerCapabilities = SUPERUSER_CAPABILITIES
 
     def __str__(self) -> str:
-        return _format_address(self.parameters)
+        return format_address(self.parameters)
 
 
-def _format_address(parameters: Mapping[str, Any]) -> str:
+def format_address(parameters: Mapping[str, Any]) -> str:
     host = parameters.get("host") or parameters.get("hostaddr")
     return f"{host}:{parameters.get('port') or 5432}"
 
@@ -103,17 +103,20 @@ def build_connection_parameters(connection_string: str, password: str | None) ->
 
 
 @contextlib.asynccontextmanager
-async def connect_to_primaries(parameters: Mapping[str, Any]) -> AsyncIterator[list[PrimaryHost]]:
+async def connect_to_primaries(
+    parameters: Mapping[str, Any], is_silent: Callable[[str], bool] = lambda _: False
+) -> AsyncIterator[list[PrimaryHost]]:
     """Yield one primary for each timeline, the latest first.
 
     libpq alone would wait for each unreachable host in turn, and accept a superseded primary.
+    Once a primary has answered, no address is awaited for which `is_silent` is true.
     """
     try:
         attempts = await conninfo_attempts_async(parameters)
     except psycopg.Error as error:
         raise SessionLostError(f"cannot connect to PostgreSQL: {error}") from None
     with contextlib.ExitStack() as cleanup:
-        first, *others = await _collect_primaries(attempts, cleanup)
+        first, *others = await _collect_primaries(attempts, is_silent, cleanup)
         for other in others:
             if other.system_identifier != first.system_identifier:
                 raise RefusedError(f"{first} and {other} are different servers: list only one")
@@ -122,7 +125,7 @@ async def connect_to_primaries(parameters: Mapping[str, Any]) -> AsyncIterator[l
 
 
 async def _collect_primaries(
-    attempts: list[dict[str, Any]], cleanup: contextlib.ExitStack
+    attempts: list[dict[str, Any]], is_silent: Callable[[str], bool], cleanup: contextlib.ExitStack
 ) -> list[PrimaryHost]:
     """While a host does not answer, try the others again: one of them may be promoted."""
     hosts: list[PrimaryHost] = []
@@ -146,7 +149,10 @@ async def _collect_primaries(
     deadline = get_time() + SEARCH_TIMEOUT_SECONDS
     try:
         while get_time() < deadline and not all(
-            task.done() or index in failures for index, task in enumerate(tasks)
+            task.done()
+            or index in failures
+            or (hosts and is_silent(format_address(attempts[index])))
+            for index, task in enumerate(tasks)
         ):
             await progress.wait(deadline - get_time())
             for task in filter(asyncio.Task.done, tasks):
@@ -169,8 +175,8 @@ async def _connect_to_host(
     _check_server_support(session)
     parameters = attempt | {"host": session.info.host, "port": session.info.port}
     system_identifier, timeline = await read_history(session)
-    other_hosts = {_format_address(item): item for item in attempts}
-    del other_hosts[_format_address(attempt)]
+    other_hosts = {format_address(item): item for item in attempts}
+    del other_hosts[format_address(attempt)]
     capabilities = await detect_capabilities(session, 1 + len(other_hosts))
     return PrimaryHost(session, parameters, system_identifier, timeline, other_hosts, capabilities)
 
