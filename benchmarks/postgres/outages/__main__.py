@@ -30,6 +30,8 @@ from tenantshift.verification.postgres import PostgresServers
 
 CALIBRATION_SECONDS = 8
 SETTLING_SECONDS = 5
+MIN_GAP_SECONDS = 3
+"""A run with a shorter gap is repeated, because the last tenant had just left the primary."""
 HANDOFF_FAILPOINT = "server.after_handoff_committed"
 
 
@@ -81,7 +83,9 @@ class Benchmark:
             faults = [fault for fault in self._arguments.faults if fault != "overload"]
             async with run_in_background(self._repeat_campaigns()):
                 for fault in faults * self._arguments.run_count:
-                    gaps[fault].append(await self._measure_fault(fault))
+                    while (gap_seconds := await self._measure_fault(fault)) < MIN_GAP_SECONDS:
+                        pass
+                    gaps[fault].append(gap_seconds)
         for item in self._clients:
             await item.check_rows()
         summary = {fault: format_range(values, 1) for fault, values in gaps.items()}
@@ -121,6 +125,7 @@ class Benchmark:
     def _stop_source_at_handoff(self, cleanup: contextlib.ExitStack) -> str:
         """Returns the target of the stopped agent's oldest move. `cleanup` resumes that agent."""
         directory = self._failpoint_directory
+        agents = {p.find_process(): p.server for p in self._cluster.get_processes("db_server")}
         (directory / "arming").write_text("stop")
         (directory / "arming").rename(directory / HANDOFF_FAILPOINT)
         (marker,) = wait_until(lambda: [*directory.glob("*.hit.*")], "a move hands off", 600)
@@ -128,9 +133,8 @@ class Benchmark:
         agent = psutil.Process(int(marker.suffix[1:]))
         wait_until(lambda: agent.status() == psutil.STATUS_STOPPED, "the source's agent stops")
         cleanup.callback(agent.resume)
-        (source,) = {p.server for p in self._cluster.get_processes() if p.find_process() == agent}
         moves = retry_while_unavailable(lambda: self._admin.list_items("/v1/moves"))
-        moves = [move for move in moves if move["source"] == source]
+        moves = [move for move in moves if move["source"] == agents[agent]]
         return min(moves, key=lambda m: (m["phase"] != "copying", m["started_at"]))["target"]
 
     def _start_fault(self, fault: str, repairs: contextlib.ExitStack) -> tuple[str, float]:
@@ -140,13 +144,14 @@ class Benchmark:
                 self._stop_source_at_handoff(cleanup) if is_target else self._choose_busy_server()
             )
             victims = list_victims(self._cluster, fault, server)
+            start_time = time.monotonic()
             repairs.enter_context(inject_fault(fault, victims))
-            return " ".join(map(str, victims)), time.monotonic()
+            return " ".join(map(str, victims)), start_time
 
     async def _wait_for_writes(self, start_time: float, timeout_seconds: float) -> None:
         while time.monotonic() < start_time + timeout_seconds:
             await asyncio.sleep(0.2)
-            recent_time = max(start_time + 2, time.monotonic() - 1)
+            recent_time = max(start_time + 3, time.monotonic() - 1)
             if all(item.has_write_after(recent_time) for item in self._clients):
                 return
 
@@ -158,7 +163,7 @@ class Benchmark:
         repairs = contextlib.ExitStack()
         try:
             victims, start_time = await asyncio.to_thread(self._start_fault, fault, repairs)
-            wall_time = time.time()
+            wall_time = time.time() - (time.monotonic() - start_time)
             await self._wait_for_writes(start_time, self._arguments.repair_seconds)
         finally:
             await asyncio.to_thread(repairs.close)

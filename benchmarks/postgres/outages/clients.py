@@ -1,6 +1,7 @@
 """Open-loop writers and idle sessions that use the gateways, and record every outcome."""
 
 import asyncio
+import bisect
 import itertools
 import random
 import time
@@ -59,8 +60,10 @@ class TenantClients:
         return next(reversed(self.acknowledgement_times.values()), 0) > start_time
 
     def compute_longest_gap(self, start_time: float) -> float:
-        times = [start_time, *(t for t in self.acknowledgement_times.values() if t > start_time)]
-        return max(b - a for a, b in itertools.pairwise([*times, time.monotonic()]))
+        """The first gap begins at the last write before `start_time`."""
+        times = [*self.acknowledgement_times.values(), time.monotonic()]
+        recent_times = times[max(0, bisect.bisect(times, start_time) - 1) :]
+        return max(later - earlier for earlier, later in itertools.pairwise(recent_times))
 
     def count_errors(self, start_time: float) -> Counter[str]:
         return Counter(sqlstate for at, _, sqlstate in self.errors if at > start_time)
