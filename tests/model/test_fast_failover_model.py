@@ -20,13 +20,17 @@ def test_search_finds_a_stale_read_without_the_rule(rule):
 
 @pytest.mark.parametrize(
     ("instance_count", "fault_count"),
-    [(2, 2), (3, 1), *(pytest.param(count, 3, marks=pytest.mark.extended) for count in (2, 3))],
+    [
+        (2, 2),
+        (3, 1),
+        *(pytest.param(*case, marks=pytest.mark.extended) for case in [(2, 3), (3, 2)]),
+    ],
 )
 def test_faults_around_a_false_suspicion_lose_no_commit_and_allow_no_stale_read(
     instance_count, fault_count
 ):
     """`supersede` replaces a running primary. It is at each position among the other faults."""
-    model = FastFailoverModel(instance_count)
     for faults, index in product(product(FAULTS, repeat=fault_count - 1), range(fault_count)):
         events = (*faults[:index], "write", "supersede", "write", *faults[index:])
+        model = FastFailoverModel(instance_count)  # A shared cache would need over 5 GB.
         assert search_schedule(model, Schedule("ABC", events)).counterexample == [], events
