@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.postgres.transfer.change_stream import ChangeStream
+from tenantshift.postgres.transfer.round_context import RoundContext
 from tenantshift.postgres.transfer.rounds import RoundCopier
 from tenantshift.postgres.transfer.write_throttle import TenantThrottle
 from tenantshift.protocol.errors import (
@@ -49,13 +50,15 @@ class CatchUp:
     def __init__(
         self,
         move: MoveParameters,
-        rounds: RoundCopier,
+        rounds: RoundContext,
+        copier: RoundCopier,
         throttle: TenantThrottle,
         start_stream: Callable[[float], Awaitable[ChangeStream]],
         may_cut_over: Callable[[], bool],
     ) -> None:
         self._move = move
         self._rounds = rounds
+        self._copier = copier
         self._throttle = throttle
         self._start_stream = start_stream
         self._max_seconds = move.max_write_pause_ms / 1000
@@ -70,7 +73,7 @@ class CatchUp:
     async def copy_changes(self) -> None:
         """Run one round, and adjust the throttle to its duration."""
         rounds, throttle = self._rounds, self._throttle
-        previous_seconds, initial_row_count = rounds.last_round_seconds, rounds.copied_row_count
+        previous_seconds, initial_row_count = rounds.last_round_seconds, rounds.rows.row_count
         change_count = rounds.stream.change_count if rounds.stream else 0
         self._change_counts = self._change_counts[1], change_count
         now, is_first = throttle.get_tenant_time(), self._started_at is None
@@ -78,12 +81,12 @@ class CatchUp:
         self._started_at = now
         monitor = asyncio.create_task(self._monitor_round(written_seconds))
         try:
-            await rounds.copy_changes()
+            await self._copier.copy_changes()
         finally:
             await cancel_tasks(monitor)
         seconds = rounds.last_round_seconds
         self._is_shrinking = seconds * MIN_ROUND_SPEEDUP <= previous_seconds
-        row_count = rounds.copied_row_count - initial_row_count
+        row_count = rounds.rows.row_count - initial_row_count
         self._row_count, self._written_seconds = row_count, written_seconds
         fraction = BULK_PAUSE_FRACTION if row_count >= MIN_BULK_ROW_COUNT else ROUND_PAUSE_FRACTION
         self._may_skip_rounds = is_first
@@ -153,7 +156,7 @@ class CatchUp:
     def _count_changes(self) -> int:
         """Return the number since the start of the previous round, if they travel row by row."""
         stream = self._rounds.stream
-        if not stream or self._rounds.recopied_keyless_tables:
+        if not stream or self._copier.recopied_keyless_tables:
             return 0
         if not stream.is_started:  # A scan has deleted and sent each updated row.
             return self._row_count // 2
@@ -174,7 +177,7 @@ class CatchUp:
         template = (
             f"the write pause would last {seconds:.1f} s, because {{}}, or raise max_write_pause_ms"
         )
-        if tables := ", ".join(self._rounds.recopied_keyless_tables[:3]):
+        if tables := ", ".join(self._copier.recopied_keyless_tables[:3]):
             reason = f"each change to {tables} needs a full copy: give the table a primary key"
         elif self._rounds.stream:
             reason = "rows change faster than they are copied: move the tenant when it is less busy"

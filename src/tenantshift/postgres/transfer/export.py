@@ -24,6 +24,7 @@ from tenantshift.postgres.state.gateway_client import GatewayClient
 from tenantshift.postgres.transfer.catch_up import MIN_SLOT_WAIT_SECONDS, CatchUp
 from tenantshift.postgres.transfer.change_stream import ChangeStream
 from tenantshift.postgres.transfer.client_pause import ClientPause
+from tenantshift.postgres.transfer.first_round import FirstRound
 from tenantshift.postgres.transfer.lock_watchdog import LockWatchdog
 from tenantshift.postgres.transfer.messages import (
     AwaitImports,
@@ -34,6 +35,7 @@ from tenantshift.postgres.transfer.messages import (
     OpenImport,
 )
 from tenantshift.postgres.transfer.reader import SourceReader
+from tenantshift.postgres.transfer.round_context import RoundContext
 from tenantshift.postgres.transfer.rounds import RoundCopier
 from tenantshift.postgres.transfer.row_versions import MAX_SCANNED_BYTES
 from tenantshift.postgres.transfer.schema_export import SchemaExport
@@ -257,16 +259,23 @@ class Export:
             self._session, settings.statement_values["search_path"], schema.find_change
         )
         await reader.prepare_session()
-        self._rounds = RoundCopier(self._session, reader, schema, self._stream, self._sender)
-        self._cleanup.callback(self._rounds.close)
+        context = RoundContext(
+            self._session, reader, schema, self._stream, self._sender, settings, status
+        )
+        self._cleanup.callback(context.close)
+        self._first_round = FirstRound(context, self._move.is_stage_only)
+        self._rounds = RoundCopier(context)
         throttle = TenantThrottle(self._context.gateways, self._move.source_copy)
         self._catch_up = CatchUp(
-            self._move, self._rounds, throttle, self._start_stream, lambda: self._may_cut_over
+            self._move,
+            context,
+            self._rounds,
+            throttle,
+            self._start_stream,
+            lambda: self._may_cut_over,
         )
         async with schema.explain_failures():
-            await self._rounds.copy_everything(
-                footprint, original_name, settings, status, self._move.is_stage_only
-            )
+            await self._first_round.copy_database(footprint, original_name)
         await reach_task_failpoint("postgres.after_first_round")
         if self._move.is_stage_only:
             return
@@ -283,9 +292,9 @@ class Export:
         return msgspec.json.decode(results[subject], type=ImportStatus)
 
     async def _close_import(self) -> None:
-        rounds, stamp_key = self._rounds, self._schema.stamp_key
+        first, stamp_key = self._first_round, self._schema.stamp_key
         await self._sender.add_step(
-            CloseImport("the database", rounds.statistics_xid, stamp_key, rounds.version_digests)
+            CloseImport("the database", first.statistics_xid, stamp_key, first.version_digests)
         )
         await self._sender.verify_results()
 
