@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from tenantshift.postgres.schema.sql_names import SqlName, find_names, remove_comments
 from tenantshift.postgres.schema.tables import COMPILED_LANGUAGES
+from tenantshift.postgres.schema.rare_objects import fetch_rare_rows
 from tenantshift.postgres.sql.session import SqlSession
 
 Node = tuple[str, int]
@@ -142,7 +143,7 @@ async def read_roots(session: SqlSession, includes_views: bool = False) -> list[
     `includes_views` adds materialized views and statistics objects.
     """
     catalogs = ["pg_class", *(("pg_statistic_ext", "pg_rewrite") if includes_views else ())]
-    rows = await session.fetch_rows(_ROOTS_QUERY, catalogs)
+    rows = await fetch_rare_rows(session, _ROOTS_QUERY, catalogs, variant=includes_views)
     return sorted(Root((catalog, oid), kind, name) for catalog, oid, kind, name in rows)
 
 

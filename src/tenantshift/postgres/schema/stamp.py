@@ -16,7 +16,7 @@ ignored_relations AS (SELECT oid FROM pg_class WHERE relnamespace IN (TABLE igno
 """
 _IGNORED_SCHEMAS = "(TABLE ignored_schemas)"
 _IGNORED_RELATIONS = "(TABLE ignored_relations)"
-_ROW_VERSION = "hashint8extended(xmin::text::int8, 0)"
+_ROW_VERSION = "hashint8extended(int8in(xidout(xmin)), 0)"
 _ADDED_COLUMNS = "$added_columns"
 _ADDED_COLUMNS_QUERY = """
 SELECT coalesce(string_agg(concat((attrelid::int8 << 16) + attnum), ','), '') FROM pg_attribute
@@ -61,9 +61,9 @@ _CATALOGS = (
     _Catalog(
         "pg_class",
         f"relnamespace NOT IN {_IGNORED_SCHEMAS}",
-        version="""hashtextextended(ROW(oid, relname, relnamespace, reloftype, relowner, relam,
-            reltablespace, relpersistence, relrowsecurity, relforcerowsecurity, relreplident,
-            relacl, reloptions, relpartbound)::text, 0)""",
+        version="""hashoidextended(oid, hash_record_extended(ROW(relname, relnamespace, reloftype,
+            relowner, relam, reltablespace, relpersistence, relrowsecurity, relforcerowsecurity,
+            relreplident, relacl::text, reloptions::text, relpartbound::text), 0))""",
     ),
     # A TOAST table holds the `toast.*` parameters. Its name ends with the OID of its table.
     _Catalog(
@@ -74,8 +74,8 @@ _CATALOGS = (
     ),
     # A rewrite clears `indcheckxmin`. No statement changes the other columns that this omits.
     _describe_relation_catalog("pg_index", "indexrelid")._replace(
-        version="""hashtextextended(ROW(indexrelid, indisprimary, indimmediate, indisclustered,
-            indisvalid, indisready, indislive, indisreplident)::text, 0)"""
+        version="""hashoidextended(indexrelid, hash_record_extended(ROW(indisprimary, indimmediate,
+            indisclustered, indisvalid, indisready, indislive, indisreplident), 0))"""
     ),
     _describe_relation_catalog("pg_partitioned_table", "partrelid"),
     _Catalog("pg_aggregate", address="'pg_proc'::regclass, aggfnoid, 0"),
@@ -142,7 +142,7 @@ _STAMP_QUERIES = [
     f"SELECT concat(count(*), ' ', sum({c.version})) FROM {c.name} WHERE {c.condition}"
     for c in _CATALOGS
 ]
-_VERSIONS_QUERY = "SELECT ARRAY({})".format(
+_VERSIONS_QUERY = "SELECT ARRAY({})::text".format(
     " UNION ALL ".join(
         f"SELECT {c.version} FROM {c.name}" + " WHERE atthasmissing" * (c.name == "pg_attribute")
         for c in _CATALOGS
@@ -177,7 +177,7 @@ class SchemaStamp(NamedTuple):
     queries: list[str]
     values: list[str]
     added_columns: str
-    versions: list[int]  # of the rows that a rewrite can make the youngest without changing them
+    versions: str  # an array, of the rows that a rewrite can make the youngest without changing them
     code_versions: list[int]  # of the functions and the labels of enums
 
     def find_global_change(self, earlier: "SchemaStamp") -> str | None:
@@ -212,7 +212,7 @@ async def check_schema_stamp(session: SqlSession, expected: SchemaStamp) -> None
             change = await session.fetch_value(
                 f"{_WITH_CLAUSE} SELECT pg_describe_object({catalog.address}) FROM {catalog.name} "
                 f"WHERE {catalog.condition} "
-                f"ORDER BY {version} IN (SELECT unnest(%s::int8[]))"
+                f"ORDER BY {version} IN (SELECT unnest(%s::text::int8[]))"
                 f"{'' if catalog.is_view else ', age(xmin)'} LIMIT 1",
                 expected.versions,
             )

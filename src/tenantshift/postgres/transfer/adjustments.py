@@ -37,7 +37,8 @@ UNION ALL SELECT attrelid, 'pg_attribute',
     format('(attrelid, attnum) = (%s, %s)', attrelid, attnum),
     'attstorage = ''m''', 'attstorage = ''p'''
     FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-    WHERE attrelid IN (SELECT oid FROM relations) AND attstorage = 'p' AND typstorage <> 'p'
+    WHERE attrelid IN (SELECT oid FROM relations) AND attlen = -1 AND attstorage = 'p'
+        AND typstorage <> 'p'
 UNION ALL SELECT oid, 'pg_class', format('oid = %s', oid),
     'relchecks = 0', format('relchecks = %s', relchecks) FROM relations WHERE relchecks > 0
 -- COPY accepts only a table.

@@ -17,6 +17,7 @@ from tenantshift.postgres.schema.substitute_owner import is_permission_error
 from tenantshift.postgres.schema.tables import COMPILED_LANGUAGES
 from tenantshift.postgres.schema.text_functions import STABLE_TEXT_TYPES, read_text_functions
 from tenantshift.postgres.schema.unsupported import read_accepted_differences
+from tenantshift.postgres.schema.rare_objects import fetch_rare_rows
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import index_queries
 from tenantshift.postgres.transfer.index_queries import LOOKUP, MISMATCH, IndexKey, IndexScope
@@ -204,7 +205,7 @@ class IndexCheck:
         """Run in the first snapshot."""
         session = self._session
         await session.execute("SAVEPOINT catalogs")  # Printing an expression can lock its table.
-        rows = await session.fetch_rows(_INDEXES_QUERY)
+        rows = await fetch_rare_rows(session, _INDEXES_QUERY)
         await session.execute("ROLLBACK TO catalogs", "RELEASE catalogs")
         if not rows:
             return

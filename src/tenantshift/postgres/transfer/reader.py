@@ -78,7 +78,7 @@ type_schemas AS (
     SELECT attrelid, array_agg(DISTINCT typnamespace) AS schemas
     FROM pg_attribute LEFT JOIN domains ON type_id = atttypid
     JOIN pg_type t ON t.oid = coalesce(base_id, atttypid)
-    WHERE attrelid >= 16384 AND attnum > 0 AND t.oid >= 16384 GROUP BY 1),
+    WHERE attrelid >= 16384 AND attnum > 0 AND atttypid >= 16384 AND t.oid >= 16384 GROUP BY 1),
 superusers AS (SELECT oid FROM pg_roles WHERE rolsuper)
 SELECT format('%I.%I', nspname, relname), c.oid, reader, reader::regrole::text,
     reader = relowner AND reader NOT IN (TABLE superusers)

@@ -41,7 +41,7 @@ class SequenceCopier:
         self.state_queries = QueryGroup({}, "text")
 
     async def read_initial_states(self) -> None:
-        self._target_states = dict(await self._session.fetch_rows(_INITIAL_STATES_QUERY))
+        self._target_states = dict(await self._session.fetch_schema_rows(_INITIAL_STATES_QUERY))
         sources = {name: self._reader.get_source(name) for name in self._target_states}
         self.state_queries = QueryGroup(
             {name: _build_state_query(source) for name, source in sources.items()}, "text"

@@ -11,6 +11,7 @@ from tenantshift.postgres.schema.confinement import (
 from tenantshift.postgres.schema.differences import Difference
 from tenantshift.postgres.schema.session_language import provide_language
 from tenantshift.postgres.schema.stored_code import IGNORED_OBJECTS_QUERY
+from tenantshift.postgres.schema.rare_objects import fetch_rare_rows
 from tenantshift.postgres.sql.session import SqlSession
 
 # The name has no argument types, whose text can depend on the version.
@@ -50,7 +51,7 @@ async def validate_function_bodies(session: SqlSession, search_path: str) -> dic
     `session` must be idle, and must not execute prepared statements afterwards.
     """
     rows_by_role = defaultdict(list)
-    for oid, name, role, *fields in await session.fetch_rows(_FUNCTIONS_QUERY, search_path):
+    for oid, name, role, *fields in await fetch_rare_rows(session, _FUNCTIONS_QUERY, search_path):
         rows_by_role[role].append((oid, name, *fields))
     errors: dict[str, str | None] = {}
     if not rows_by_role:
