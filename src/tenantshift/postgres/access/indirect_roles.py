@@ -13,6 +13,7 @@ from tenantshift.postgres.access.boundary import (
 )
 from tenantshift.postgres.schema.privileges import parse_setting
 from tenantshift.postgres.schema.properties import read_properties
+from tenantshift.postgres.schema.rare_objects import fetch_rare_rows
 from tenantshift.postgres.schema.role_rights import (
     find_missing_administration,
     find_unknown_passwords,
@@ -28,7 +29,6 @@ from tenantshift.postgres.schema.stored_code import (
     build_callers_query,
 )
 from tenantshift.postgres.sql.server import PostgresServer
-from tenantshift.postgres.schema.rare_objects import fetch_rare_rows
 from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.protocol.access import PUBLIC
 from tenantshift.protocol.errors import RefusedError

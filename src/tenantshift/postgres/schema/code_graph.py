@@ -10,9 +10,9 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from tenantshift.postgres.schema.rare_objects import fetch_rare_rows
 from tenantshift.postgres.schema.sql_names import SqlName, find_names, remove_comments
 from tenantshift.postgres.schema.tables import COMPILED_LANGUAGES
-from tenantshift.postgres.schema.rare_objects import fetch_rare_rows
 from tenantshift.postgres.sql.session import SqlSession
 
 Node = tuple[str, int]

@@ -12,12 +12,12 @@ import msgspec
 from msgspec import Struct
 
 from tenantshift.postgres.schema.differences import format_acceptance_fix, is_accepted
+from tenantshift.postgres.schema.rare_objects import fetch_rare_rows
 from tenantshift.postgres.schema.settings import OwnerSettings, build_setting_statement
 from tenantshift.postgres.schema.substitute_owner import is_permission_error
 from tenantshift.postgres.schema.tables import COMPILED_LANGUAGES
 from tenantshift.postgres.schema.text_functions import STABLE_TEXT_TYPES, read_text_functions
 from tenantshift.postgres.schema.unsupported import read_accepted_differences
-from tenantshift.postgres.schema.rare_objects import fetch_rare_rows
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import index_queries
 from tenantshift.postgres.transfer.index_queries import LOOKUP, MISMATCH, IndexKey, IndexScope

@@ -9,9 +9,9 @@ from tenantshift.postgres.schema.confinement import (
     create_substitute_role,
 )
 from tenantshift.postgres.schema.differences import Difference
+from tenantshift.postgres.schema.rare_objects import fetch_rare_rows
 from tenantshift.postgres.schema.session_language import provide_language
 from tenantshift.postgres.schema.stored_code import IGNORED_OBJECTS_QUERY
-from tenantshift.postgres.schema.rare_objects import fetch_rare_rows
 from tenantshift.postgres.sql.session import SqlSession
 
 # The name has no argument types, whose text can depend on the version.
