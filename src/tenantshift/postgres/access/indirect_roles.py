@@ -85,7 +85,9 @@ def _contains_name(text: bytes, name: str) -> bool:
 
 async def _read_code(session: SqlSession) -> tuple[bytes, bytes]:
     """Return the code that uses roles, and all code if a role's name in it can matter."""
-    users = set(await fetch_rare_rows(session, f"{_ROLE_USERS_QUERY} UNION {_ROLE_VIEW_USERS_QUERY}"))
+    users = set(
+        await fetch_rare_rows(session, f"{_ROLE_USERS_QUERY} UNION {_ROLE_VIEW_USERS_QUERY}")
+    )
     rows = await session.fetch_rows(CODE_TEXTS_QUERY) if users else []
     role_code = b"\n".join(text for catalog, oid, text in rows if (catalog, oid) in users)
     return role_code, b"\n".join(text for _, _, text in rows)

@@ -177,7 +177,7 @@ class SchemaStamp(NamedTuple):
     queries: list[str]
     values: list[str]
     added_columns: str
-    versions: str  # an array, of the rows that a rewrite can make the youngest without changing them
+    versions: str  # an array, for the rows that a rewrite makes the youngest without a change
     code_versions: list[int]  # of the functions and the labels of enums
 
     def find_global_change(self, earlier: "SchemaStamp") -> str | None:

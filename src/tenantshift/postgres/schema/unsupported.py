@@ -8,6 +8,7 @@ import msgspec
 from tenantshift.postgres.schema.differences import format_acceptance_fix
 from tenantshift.postgres.schema.extract_fields import UNPRINTABLE_FIELDS_QUERY
 from tenantshift.postgres.schema.index_dependencies import find_unreproducible_indexes
+from tenantshift.postgres.schema.rare_objects import fetch_rare_rows
 from tenantshift.postgres.schema.stamp import KNOWN_CATALOGS
 from tenantshift.postgres.schema.stored_code import build_callers_query
 from tenantshift.postgres.schema.type_oids import TYPE_PARTS
@@ -105,8 +106,8 @@ WHERE r.oid >= 16384 AND ev_type = '1' AND relkind = 'v' AND relpersistence <> '
         > CASE WHEN current_setting('server_version_num')::int < 160000 THEN 2 ELSE 0 END
 """
 
-_ALL_OBJECTS_QUERY = f"""{_SHARED_OBJECTS_QUERY.format("current_database()")}
-UNION ALL SELECT format('event trigger %I would fire during the copy', evtname),
+_OWN_OBJECTS_QUERY = f"""
+SELECT format('event trigger %I would fire during the copy', evtname),
         format('run ALTER EVENT TRIGGER %I DISABLE, and enable it after the move', evtname)
     FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') OR evtevent = 'login' AND evtenabled = 'O'
 UNION ALL SELECT format('index %s is invalid', indexrelid::regclass), 'REINDEX or drop it'
@@ -234,7 +235,8 @@ class Blocker(NamedTuple):
 
 
 async def find_blockers(server: PostgresServer, session: SqlSession) -> list[Blocker]:
-    blockers = [Blocker(*row) for row in await session.fetch_rows(_ALL_OBJECTS_QUERY)]
+    rows = await session.fetch_rows(_SHARED_OBJECTS_QUERY.format("current_database()"))
+    blockers = [Blocker(*row) for row in rows + await fetch_rare_rows(session, _OWN_OBJECTS_QUERY)]
     if differences := await find_unavoidable_differences(server, session):
         for name in sorted(differences.keys() - await read_accepted_differences(session)):
             problem, condition = differences[name]
@@ -281,7 +283,7 @@ async def find_unavoidable_differences(
             "and the roles that can write its table have different time zones",
             "the function does not depend on the session's time zone",
         )
-    for (name,) in await session.fetch_rows(_DATABASE_NAME_INDEXES_QUERY):
+    for (name,) in await session.fetch_schema_rows(_DATABASE_NAME_INDEXES_QUERY):
         differences[name] = (
             f"index {name} calls a function that reads the name of the database, "
             "which differs while the target builds it",
