@@ -171,3 +171,19 @@ def test_sessions_end_only_if_a_used_type_gets_another_oid(servers, layout, vers
             pair.assert_move_succeeds("stream")
     assert [pair.reconnection_count for pair in pairs] == [0, int(TARGET not in layout[1])]
     pairs[1].assert_equal_on_source_version(versions)
+
+
+def test_truncation_between_the_reads_of_two_tables_repeats_the_copy(servers, versions):
+    """The large child is read first, and the parent once the schema has been dumped."""
+    setup = """-- setup
+    CREATE TABLE parent AS SELECT 1 AS id; ALTER TABLE parent ADD PRIMARY KEY (id);
+    CREATE TABLE child (parent_id int REFERENCES parent, body text);
+    INSERT INTO child SELECT 1, repeat('x', 1000) FROM generate_series(1, 27000)"""
+    pair = RestrictedPair(servers, parse_case(setup))
+    failpoint = servers.cluster.arm_failpoint("postgres.after_schema_dump", "suspend")
+    operation_id = pair.start_move("stream")
+    with failpoint.keep_suspended():
+        pair.write_to_both("TRUNCATE parent, child; INSERT INTO parent VALUES (2)")
+    move = pair.finish_move(operation_id)
+    assert move["phase"] == "succeeded", move["error"]
+    pair.assert_equal_on_source_version(versions)

@@ -45,6 +45,7 @@ from tenantshift.postgres.transfer.sequences import SequenceCopier
 from tenantshift.postgres.transfer.statistics import send_statistics
 from tenantshift.postgres.transfer.text_check import TextCheck
 from tenantshift.postgres.upgrades.comparison import UpgradePlan
+from tenantshift.protocol.errors import RefusedError, TransferInterruptedError
 from tenantshift.protocol.failpoints import reach_task_failpoint
 
 MAX_LOGGED_COUNT = 20
@@ -130,8 +131,20 @@ class RoundContext:
             await self._large_objects.send_changes()
         await reach_task_failpoint("postgres.before_round_end")
         await self.sender.add_step(FinishRound("the indexes and constraints"))
+        if self.status.is_restricted:
+            await self._verify_constraints()
         await gather_pair(self.sender.verify_results(), self.session.execute("COMMIT"))
         self.last_round_seconds = asyncio.get_running_loop().time() - self._round_started_at
+
+    async def _verify_constraints(self) -> None:
+        """A restricted target checks foreign keys, which a table with newer rows can violate."""
+        try:
+            await self.sender.verify_results()
+        except RefusedError as error:
+            for name in sorted(await self.reader.find_outdated_tables(self.tables.values())):
+                message = f"{name} was rewritten during a round, which can explain: {error}"
+                raise TransferInterruptedError(message) from None
+            raise
 
     async def read_catalogs(
         self, is_first_copy: bool, has_shapes: bool, has_types: bool = False

@@ -47,9 +47,12 @@ def remove_roles(
 
     `role_names` has the quoted names of its roles, except superusers, whose extensions stay theirs.
     """
-    pieces = split_script(b"".join(entry.script for entry in schema.get_entries(target_version)))
-    script = b"".join(_remove_roles_from_statement(role_names, piece) for piece in pieces)
-    entries = msgspec.msgpack.encode([RestoreEntry(b"", script, b"")])
+    *dumped, ending = (entry.script for entry in schema.get_entries(target_version))
+    scripts = (
+        b"".join(_remove_roles_from_statement(role_names, piece) for piece in split_script(script))
+        for script in (b"".join(dumped), ending)
+    )
+    entries = msgspec.msgpack.encode([RestoreEntry(b"", script, b"") for script in scripts])
     return replace(
         schema,
         compressed_entries=zlib.compress(entries, 1),
