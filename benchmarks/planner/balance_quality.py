@@ -12,9 +12,10 @@ import numpy as np
 from tenantshift.planner.balance import REBALANCE_POLICY
 from tenantshift.planner.bands import Bands, Tolerance
 from tenantshift.planner.fleet import BYTES, FILES, LOAD, Constraints, FleetArrays
-from tenantshift.planner.simulation import Simulation, Timing
+from tenantshift.planner.simulation import Simulation
 from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import generate_region
+from tenantshift.planner.timing import Timing
 
 FLEET_SHAPES = [(8, 160), (20, 2_000), (50, 20_000), (100, 150_000)]
 LOAD_TOLERANCE = 0.05

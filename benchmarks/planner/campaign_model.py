@@ -14,8 +14,9 @@ from benchmarks.rebuild.options import build_parser, parse_options
 from benchmarks.rebuild.tenants import compute_load_weights, create_fleet, generate_tenants
 from tenantshift.planner.campaign import choose_max_draining
 from tenantshift.planner.fleet import Constraints, FleetArrays, Server, TenantInventory
-from tenantshift.planner.simulation import Simulation, Timing
+from tenantshift.planner.simulation import Simulation
 from tenantshift.planner.steps import run_planning
+from tenantshift.planner.timing import Timing
 
 # Work is counted in files. These values reproduce three runs on 27 machines within 15%.
 HOST_WORK_PER_SECOND = 18_000

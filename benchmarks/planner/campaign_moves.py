@@ -7,9 +7,10 @@ import itertools
 
 from tenantshift.planner.campaign import order_servers
 from tenantshift.planner.fleet import Constraints, FleetArrays
-from tenantshift.planner.simulation import Simulation, Timing
+from tenantshift.planner.simulation import Simulation
 from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import generate_region
+from tenantshift.planner.timing import Timing
 
 SERVER_COUNT = 50
 SEEDS = (1000, 1001, 1002)

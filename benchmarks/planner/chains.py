@@ -9,12 +9,13 @@ Usage: python -m benchmarks.planner.chains [--server-count N] [--file-use FRACTI
 import argparse
 from dataclasses import replace
 
-from tenantshift.planner.campaign import choose_max_draining, order_servers
-from tenantshift.planner.chains import count_spares
+from tenantshift.planner.campaign import order_servers
+from tenantshift.planner.chains import choose_default_max_draining
 from tenantshift.planner.fleet import BYTES, FILES, Constraints, FleetArrays, TenantInventory
-from tenantshift.planner.simulation import Simulation, Timing
+from tenantshift.planner.simulation import Simulation
 from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import MEAN_FILE_COUNT, generate_region
+from tenantshift.planner.timing import Timing
 
 BUSY_TENANTS_PER_SECOND = 0.29
 STAGED_TENANTS_PER_SECOND = 1.8
@@ -54,9 +55,7 @@ def simulate_campaign(options, can_stage):
         conversion_seconds=options.hook_seconds,
     )
     fleet = FleetArrays(replace(server, can_stage=can_stage) for server in servers)
-    max_draining = choose_max_draining(
-        options.max_unavailable, servers, count_spares(fleet, fleet.names)
-    )
+    max_draining = choose_default_max_draining(fleet, fleet.names, options.max_unavailable, timing)
     simulation = Simulation(fleet, Constraints(), timing)
     planning = simulation.run_campaign(
         order_servers(fleet, fleet.names, options.max_unavailable),

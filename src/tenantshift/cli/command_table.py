@@ -57,7 +57,9 @@ COMMAND_SECTIONS = {
         CommandEntry("fill", "operations:fill_servers", "Uncordon and refill servers."),
         CommandEntry("rebuild", "operations:rebuild_servers", "Drain, convert and refill servers."),
         CommandEntry("rebalance", "operations:rebalance_fleet", "Even out load and file use."),
-        CommandEntry("plan", "plan:plan_campaign", "Estimate a campaign from CSV inventories."),
+        CommandEntry(
+            "plan", "plan:plan_campaign", "Forecast a campaign, or what a deadline needs."
+        ),
         CommandEntry(
             "generate-inventory", "plan:generate_inventory", "Write sample input for `plan`."
         ),

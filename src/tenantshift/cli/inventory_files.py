@@ -51,6 +51,8 @@ class RegionInventory:
     servers: list[Server] = field(default_factory=list)
     inventories: dict[str, TenantInventory] = field(default_factory=dict)
     constraints: Constraints = field(default_factory=Constraints)
+    drivers: dict[str, DriverName] = field(default_factory=dict)  # by server
+    measured_rates: dict[str, float] = field(default_factory=dict)
 
 
 def read_regions(servers_path: Path, tenants_path: Path) -> dict[str, RegionInventory]:
@@ -64,7 +66,7 @@ def read_regions(servers_path: Path, tenants_path: Path) -> dict[str, RegionInve
         fields["can_stage"] = DRIVERS[fields.pop("driver")].can_stage
         region = regions.setdefault(fields.pop("region"), RegionInventory(constraints=constraints))
         region.servers.append(inventories[name].apply_totals(Server(**fields)))
-        region.inventories[name] = inventories[name]
+        region.inventories[name], region.drivers[name] = inventories[name], row.driver
     return regions
 
 
@@ -78,14 +80,13 @@ def write_regions(
     ):
         server_writer = csv.writer(servers, lineterminator="\n")
         tenant_writer = csv.writer(tenants, lineterminator="\n")
-        server_writer.writerow(["name", "region", "labels", "file_budget", "max_tenants"])
+        server_writer.writerow(["name", "region", "labels", "file_budget", "max_tenants", "driver"])
         tenant_writer.writerow(["name", "server", "file_count", "size_bytes", "request_rate"])
         for region_name, region in regions:
             for server in region.servers:
                 labels, inventory = format_labels(server.labels), region.inventories[server.name]
-                server_writer.writerow(
-                    [server.name, region_name, labels, server.file_budget, server.max_tenants]
-                )
+                columns = server.file_budget, server.max_tenants, region.drivers[server.name]
+                server_writer.writerow([server.name, region_name, labels, *columns])
                 tenant_writer.writerows(
                     [name, server.name, int(file_count), int(size_bytes), request_rate]
                     for name, (request_rate, file_count, size_bytes, _) in zip(

@@ -1,5 +1,7 @@
 """Arguments and options that several commands share."""
 
+import math
+import re
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
@@ -11,6 +13,21 @@ from tenantshift.protocol import admin
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.names import validate_name
 from tenantshift.protocol.types import CopyId
+
+_SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
+
+
+def match_duration(text: str) -> float | None:
+    """Return the seconds of a text such as 90m or 12h, or None if it is no duration."""
+    match = re.fullmatch(r"(\d+(?:\.\d+)?)([smhd])", text)
+    return float(match[1]) * _SECONDS_BY_UNIT[match[2]] if match else None
+
+
+def parse_duration(text: str) -> float:
+    seconds = match_duration(text)
+    if seconds is None or not 0 < seconds < math.inf:
+        raise typer.BadParameter(f"{text!r} is not a positive duration such as 90m, 24h or 2d")
+    return seconds
 
 
 def _parse_name(kind: str, text: str) -> str:

@@ -33,8 +33,11 @@ EXTRA_DRAIN_COUNT = 2
 _RESERVED_SERVER_COUNT = 3
 SERVERS_PER_DEFAULT_DRAIN = 20
 """At this ratio, the concurrent drains add about a tenth to the moves."""
+LARGE_CAMPAIGN_SERVER_COUNT = 100
+SERVERS_PER_MADE_CHAIN = 10
+"""A large campaign makes up to one chain for this many servers, which adds a fifth to the moves."""
 # A fleet above the soft limit keeps this part of its free files for growth.
-_GROWTH_SHARE = 0.25
+_GROWTH_SHARE = 0.1
 _MIN_UNCOVERED_DRAIN_COUNT = 1 + EXTRA_DRAIN_COUNT
 _SERVERS_PER_UNCOVERED_DRAIN = 6
 # A server with this many times the median bytes probably has a tenant whose move is long.
@@ -73,7 +76,7 @@ def list_servers(stages: Stages, *selected: Stage) -> list[str]:
 
 
 def choose_max_draining(
-    max_unavailable: int, servers: Collection[Server], spare_count: int = 0
+    max_unavailable: int, servers: Collection[Server], chain_count: int = 0
 ) -> int:
     """Return how many of the active `servers` may be draining or converting by default.
 
@@ -84,7 +87,7 @@ def choose_max_draining(
     server_count = count_independent_servers(servers)
     max_count = (server_count - _RESERVED_SERVER_COUNT) // 2  # A drain also occupies a target.
     extra_count = max(EXTRA_DRAIN_COUNT, server_count // SERVERS_PER_DEFAULT_DRAIN)
-    chain_count = min(spare_count, server_count // 2)
+    chain_count = min(chain_count, server_count // 2)
     return max(max_unavailable, min(max_unavailable + extra_count, max_count), chain_count)
 
 
@@ -97,6 +100,19 @@ def choose_max_uncovered(max_unavailable: int, server_count: int) -> int:
     max_count = math.ceil(server_count / _SERVERS_PER_UNCOVERED_DRAIN)
     drain_count = max_unavailable + server_count // SERVERS_PER_DEFAULT_DRAIN
     return max(min(drain_count, max_count), _MIN_UNCOVERED_DRAIN_COUNT)
+
+
+def count_made_chains(max_unavailable: int, server_count: int) -> int:
+    """Return the most chains that a campaign makes from the free capacity of its servers."""
+    is_large = server_count >= LARGE_CAMPAIGN_SERVER_COUNT
+    large_count = server_count // SERVERS_PER_MADE_CHAIN if is_large else 0
+    return max(choose_max_uncovered(max_unavailable, server_count), large_count)
+
+
+def compute_growth_limit(fleet: FleetArrays) -> float:
+    """Return the fraction of their limits up to which concurrent drains may fill the servers."""
+    file_use = fleet.usage[:, FILES].sum() / max(fleet.capacity[:, FILES].sum(), 1)
+    return float(max(SOFT_LIMIT_FRACTION, 1 - _GROWTH_SHARE * (1 - file_use)))
 
 
 def count_withdrawn(stages: Stages) -> int:
@@ -130,11 +146,17 @@ def order_servers(
             use_counts[ranks_by_host[host]] += 1
     if not fleet.can_stage.any():
         return ordered
-    first_count = choose_max_uncovered(max_unavailable, len(names))
+    first_count = min(count_made_chains(max_unavailable, len(names)), _count_free_servers(fleet))
     sizes = dict(
         zip(fleet.names, fleet.usage[:, BYTES] * _select_large_servers(fleet), strict=True)
     )
     return ordered[:first_count] + sorted(ordered[first_count:], key=lambda name: -sizes[name])
+
+
+def _count_free_servers(fleet: FleetArrays) -> int:
+    """Return how many mean servers' files fit into the free capacity of the others."""
+    file_use = fleet.usage[:, FILES].sum() / max(fleet.capacity[:, FILES].sum(), 1)
+    return math.ceil(len(fleet.names) * max(1 - file_use, 0))
 
 
 def describe_unavailable_targets(fleet: FleetArrays, source: str) -> str:
@@ -199,8 +221,7 @@ def select_drains(
         max_uncovered_count = math.inf  # No tenant needs a pending server.
     elif not is_permanent.any() and withdrawn_count + max_count > 1:
         pending = _defer_large_servers(fleet, pending)
-    file_use = fleet.usage[:, FILES].sum() / max(fleet.capacity[:, FILES].sum(), 1)
-    growth_limit = max(SOFT_LIMIT_FRACTION, 1 - _GROWTH_SHARE * (1 - file_use))
+    growth_limit = compute_growth_limit(fleet)
     selected: list[str] = []
     blocked_reason = None
     cannot_fit: Mask | None = None  # None: not computed since the last selection

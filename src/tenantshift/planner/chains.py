@@ -4,18 +4,22 @@ An empty server takes copies at full speed, because it has no tenant to disturb,
 goes there does not move again. See journal/design/chains.md.
 """
 
+import math
+import operator
 from collections import Counter
 from collections.abc import Collection, Sequence
 
 import numpy as np
 
 from tenantshift.planner.campaign import (
-    SERVERS_PER_DEFAULT_DRAIN,
+    LARGE_CAMPAIGN_SERVER_COUNT,
+    SERVERS_PER_MADE_CHAIN,
     DrainSelection,
     Stage,
     Stages,
-    choose_max_uncovered,
+    choose_max_draining,
     compute_missing_capacity,
+    count_made_chains,
     list_servers,
     select_drains,
 )
@@ -32,10 +36,12 @@ from tenantshift.planner.fleet import (
     PlannedMove,
     TenantInventory,
 )
+from tenantshift.planner.timing import Timing
 
 MIN_STAGED_MOVE_COUNT = 2
 """A single move to an empty server already copies without a neighbour."""
 _GROWTH_FRACTION = 0.01
+_ROUNDING_FRACTION = 1e-9
 
 
 def count_spares(fleet: FleetArrays, servers: Sequence[str]) -> int:
@@ -58,9 +64,23 @@ def choose_chain_count(server_count: int, spare_count: int, max_unavailable: int
     A chain without a spare starts with a drain into busy servers and ends with a refill, which
     together move two servers' tenants once more.
     """
-    if spare_count:
-        return max(spare_count, server_count // SERVERS_PER_DEFAULT_DRAIN)
-    return choose_max_uncovered(max_unavailable, server_count)
+    made_count = count_made_chains(max_unavailable, server_count)
+    return max(spare_count, min(made_count, server_count // 2)) if spare_count else made_count
+
+
+def choose_default_max_draining(
+    fleet: FleetArrays, servers: Sequence[str], max_unavailable: int, timing: Timing
+) -> int:
+    """A large campaign also gets the chains that keep `max_unavailable` conversions running."""
+    chain_count = count_spares(fleet, servers)
+    if fleet.can_stage.any() and len(servers) >= LARGE_CAMPAIGN_SERVER_COUNT:
+        usage = fleet.usage[fleet.build_mask(servers)].mean(axis=0)
+        fill_seconds = timing.compute_fill_seconds(usage, is_staged=True)
+        useful_count = max_unavailable * (1 + fill_seconds / max(timing.conversion_seconds, 1e-3))
+        made_count = min(len(servers) // SERVERS_PER_MADE_CHAIN, math.ceil(useful_count))
+        chain_count = max(chain_count, made_count)
+    active = [server for server in fleet.servers if server.is_active]
+    return choose_max_draining(max_unavailable, active, chain_count)
 
 
 def select_chain_drains(
@@ -108,7 +128,9 @@ def select_chain_drains(
     new_count = min(chain_count - len(future_targets), max_count - len(selected))
     if new_count <= 0:
         return DrainSelection(selected, targets=targets)
-    others = select_drains(fleet, stages, new_count, max_unavailable, set_labels)
+    # A large campaign lasts long, so only its first drain may use the capacity for growth.
+    is_large = len(stages) >= LARGE_CAMPAIGN_SERVER_COUNT
+    others = select_drains(fleet, stages, new_count, 1 if is_large else max_unavailable, set_labels)
     return DrainSelection(selected + others.servers, others.blocked_reason, targets)
 
 
@@ -142,15 +164,17 @@ def fill_chain_target(
     """
     source_index, target_index = fleet.indexes[source], fleet.indexes[target]
     total = inventory.demand.sum(axis=0) + fleet.usage[target_index]
-    fractions = total / np.maximum(fleet.capacity[source_index], 1) + _GROWTH_FRACTION
-    fractions = np.clip(fractions, SOFT_LIMIT_FRACTION, HEADROOM_THRESHOLD)
+    fractions = np.minimum(total / np.maximum(fleet.capacity[source_index], 1), 1)
+    with_growth = np.clip(fractions + _GROWTH_FRACTION, SOFT_LIMIT_FRACTION, HEADROOM_THRESHOLD)
+    fractions = np.maximum(fractions + _ROUNDING_FRACTION, with_growth).clip(max=1)
     fractions[TENANTS] = 1.0
     free = (fleet.capacity[target_index] * fractions - fleet.usage[target_index]).tolist()
     labels = fleet.servers[target_index].labels.items()
     moves, remaining = [], []
+    demands = inventory.demand.tolist()
     for index in np.argsort(-inventory.demand[:, FILES], kind="stable").tolist():
-        name, demand = inventory.names[index], inventory.demand[index].tolist()
-        left = [amount - needed for amount, needed in zip(free, demand, strict=True)]
+        name, demand = inventory.names[index], demands[index]
+        left = list(map(operator.sub, free, demand))
         if (
             min(left) >= 0
             and name not in constraints.pinned
@@ -176,6 +200,17 @@ def list_staging_targets(fleet: FleetArrays, moves: Sequence[PlannedMove]) -> li
         for name, count in move_counts.items()
         if count >= MIN_STAGED_MOVE_COUNT and is_empty[fleet.indexes[name]]
     ]
+
+
+def list_refilled_servers(stages: Stages, spare_count: int) -> list[str] | None:
+    """Return the withdrawn servers that will get a share, or None if no idle server gets one now.
+
+    The servers that return last become the spares, so the others are refilled meanwhile.
+    """
+    withdrawn = list_servers(stages, Stage.DRAINING, Stage.CONVERTING)
+    if Stage.PENDING in stages.values() or len(withdrawn) < max(spare_count, 1):
+        return None
+    return withdrawn[: len(withdrawn) - spare_count]
 
 
 def select_new_spares(fleet: FleetArrays, stages: Stages, spare_count: int) -> list[str]:

@@ -5,6 +5,7 @@ This serves dry runs and `tenantshift plan`. Only the duration of a move is mode
 
 import heapq
 import itertools
+from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field, replace
 from math import inf
@@ -32,6 +33,7 @@ from tenantshift.planner.campaign import (
 from tenantshift.planner.chains import (
     choose_chain_count,
     count_spares,
+    list_refilled_servers,
     list_staging_targets,
     select_chain_drains,
     select_new_spares,
@@ -48,29 +50,10 @@ from tenantshift.planner.fleet import NO_LABELS, Constraints, FleetArrays, Label
 from tenantshift.planner.inventory_model import InventoryModel
 from tenantshift.planner.spreading import SOURCE_SPEED_FACTOR
 from tenantshift.planner.steps import Planning
+from tenantshift.planner.timing import Timing
 
-
-@dataclass(frozen=True, slots=True)
-class Timing:
-    """Measured rates. A move's rates apply to it alone; the others are shared between moves.
-
-    File rates include deleting the retired copy. `fleet_files_per_second` is finite only for
-    servers that share a disk. A server cuts over one staged copy in each `cutover_seconds`.
-    """
-
-    move_overhead_seconds: float = 0.05
-    move_files_per_second: float = 5_000.0
-    move_bytes_per_second: float = 50e6
-    server_files_per_second: float = 15_000.0
-    staging_files_per_second: float | None = None  # None: `server_files_per_second`
-    source_files_per_second: float | None = None  # None: see `SOURCE_SPEED_FACTOR`
-    fleet_files_per_second: float = inf
-    conversion_seconds: float = 2.0
-    cutover_seconds: float = 0.45
-
-    def compute_move_seconds(self, move: PlannedMove) -> float:
-        file_seconds = move.file_count / self.move_files_per_second
-        return file_seconds + move.size_bytes / self.move_bytes_per_second
+_MAX_GROUP_COUNT = 64
+"""The staged moves between two servers are simulated in about this many groups."""
 
 
 @dataclass(slots=True)
@@ -86,6 +69,7 @@ class SimulationResult:
     duration_seconds: float = 0.0
     blocked_reason: str | None = None
     missing_spare_count: int = 0
+    server_seconds: dict[str, float] = field(default_factory=dict)  # to drain and convert each
     waiting_seconds: dict[str, float] = field(default_factory=dict)
 
 
@@ -97,7 +81,30 @@ class _Job(MoveQueue):
         self.planned_targets: dict[str, str] = {}  # by tenant
         self.source = source
         self.running_count = 0
-        self.staged_counts: dict[str, int] = {}  # by target, the copies that have yet to cut over
+        self.staged_targets: list[str] = []  # whose cutovers have yet to start
+        self.cutover_seconds = 0.0
+        self.groups: dict[str, list[PlannedMove]] = {}  # by the tenant of the move for each group
+
+    def group_moves(self, moves: Sequence[PlannedMove]) -> list[PlannedMove]:
+        """Return one move for each group of small staged moves, which occupy one slot in turn."""
+        by_pair = defaultdict[tuple[str, str], list[PlannedMove]](list)
+        for move in moves:
+            by_pair[move.source, move.target].append(move)
+        grouped = []
+        for (source, target), pair_moves in by_pair.items():
+            if target not in self.staged_targets or len(pair_moves) <= _MAX_GROUP_COUNT:
+                grouped += pair_moves
+                continue
+            pair_moves.sort(key=lambda move: -move.size_bytes)
+            large_count = _MAX_GROUP_COUNT // 4
+            grouped += pair_moves[:large_count]
+            for start in range(large_count, min(large_count + _MAX_GROUP_COUNT, len(pair_moves))):
+                group = pair_moves[start::_MAX_GROUP_COUNT]
+                tenants, _, _, rates, file_counts, sizes = zip(*group, strict=True)
+                self.groups[tenants[0]] = group
+                totals = sum(rates), sum(file_counts), sum(sizes)
+                grouped.append(PlannedMove(tenants[0], source, target, *totals))
+        return grouped
 
 
 class _Conversions:
@@ -226,15 +233,15 @@ class Simulation:
             self._start_drains(selection)
             stages |= dict.fromkeys(selection.servers, Stage.DRAINING)
             drain_starts |= dict.fromkeys(selection.servers, now)
-            is_refill_early = not (spare_count or list_servers(stages, Stage.PENDING))
+            is_refill_early = list_refilled_servers(stages, spare_count) is not None
             idle = converted[len(selection.servers) :] if is_refill_early else []
             unplanned += self._end_longest_drain_plans(REPLANNED_DRAINS_PER_SERVER * len(idle))
             for server in unplanned + selection.servers:
                 if (yield from self._continue_drain(server, stages)):
                     stages[server] = Stage.CONVERTING
                     conversions.add_server(server, drain_starts[server], now)
-            if idle and count_withdrawn(stages):
-                yield from self._start_early_refill(idle, stages)
+            if idle and (returning := list_refilled_servers(stages, spare_count)) is not None:
+                yield from self._start_early_refill(idle, returning)
             previous_count, blocked = len(blocked), self._list_unplanned_drains(stages)
             if len(blocked) <= previous_count:  # Otherwise another drain may start now.
                 if not (self._jobs or conversions):
@@ -243,6 +250,8 @@ class Simulation:
             converted = conversions.remove_finished(self.outcome.duration_seconds)
             for server in converted:
                 stages[server] = Stage.DONE
+                seconds = self.outcome.duration_seconds - drain_starts[server]
+                self.outcome.server_seconds[server] = seconds
                 self._fleet.add_labels(server, set_labels)
                 self._fleet.is_draining[self._fleet.indexes[server]] = False
                 self._fleet.is_active[self._fleet.indexes[server]] = True
@@ -288,7 +297,7 @@ class Simulation:
 
     def _end_longest_drain_plans(self, count: int) -> list[str]:
         """Drop the queued moves of `count` drains, and return their sources."""
-        drains = [job for job in self._jobs if job.source and len(job) and not job.staged_counts]
+        drains = [job for job in self._jobs if job.source and len(job) and not job.staged_targets]
         sources = []
         for job in heapq.nlargest(count, drains, _Job.compute_total_cost):
             moves = job.remove_moves()
@@ -299,8 +308,7 @@ class Simulation:
                 self._jobs.remove(job)
         return sources
 
-    def _start_early_refill(self, servers: list[str], stages: Stages) -> Planning[None]:
-        returning = list_servers(stages, Stage.DRAINING, Stage.CONVERTING)
+    def _start_early_refill(self, servers: list[str], returning: list[str]) -> Planning[None]:
         campaign = CampaignServers(self._fleet.names, returning)
         moving = {tenant for job in self._jobs for tenant in job.planned_targets}
         constraints = replace(self._constraints, cooling_down=moving)
@@ -318,12 +326,16 @@ class Simulation:
 
     def _start_job(self, source: str | None, plan: Plan) -> None:
         job = _Job(source)
-        for target in list_staging_targets(self._fleet, plan.moves):
-            job.staged_counts[target] = sum(move.target == target for move in plan.moves)
-        self._fleet.is_reserved |= self._fleet.build_mask(job.staged_counts)
+        job.staged_targets = list_staging_targets(self._fleet, plan.moves)
+        for target in job.staged_targets:
+            sizes = [move.size_bytes for move in plan.moves if move.target == target]
+            seconds = self._timing.compute_cutover_seconds(len(sizes), max(sizes))
+            job.cutover_seconds = max(job.cutover_seconds, seconds)
+        self._fleet.is_reserved |= self._fleet.build_mask(job.staged_targets)
         self._apply_moves(plan.moves)
-        self._add_inbound_costs(plan.moves, 1)
-        job.add_moves(plan.moves, self.outcome.duration_seconds)
+        grouped = job.group_moves(plan.moves) if job.staged_targets else plan.moves
+        self._add_inbound_costs(grouped, 1)
+        job.add_moves(grouped, self.outcome.duration_seconds)
         job.alternatives = plan.alternatives
         reduce_allowances(self._jobs, plan)
         job.planned_targets = {move.tenant: move.target for move in plan.moves}
@@ -363,7 +375,7 @@ class Simulation:
             job.running_count -= 1
             if job.running_count or len(job):
                 continue
-            if job.staged_counts:
+            if job.staged_targets:
                 self._start_cutovers(job)
             else:
                 self._jobs.remove(job)
@@ -372,10 +384,9 @@ class Simulation:
 
     def _start_cutovers(self, job: _Job) -> None:
         """Model all cutovers of `job` as one running item that has no move."""
-        seconds = max(job.staged_counts.values()) * self._timing.cutover_seconds
-        self._fleet.is_reserved &= ~self._fleet.build_mask(job.staged_counts)
-        job.staged_counts, job.running_count = {}, 1
-        finish_time = self.outcome.duration_seconds + seconds
+        self._fleet.is_reserved &= ~self._fleet.build_mask(job.staged_targets)
+        job.staged_targets, job.running_count = [], 1
+        finish_time = self.outcome.duration_seconds + job.cutover_seconds
         item = finish_time, next(self._sequence), "cutover_seconds", job, None
         heapq.heappush(self._running, item)
 
@@ -395,15 +406,19 @@ class Simulation:
         now, timing = self.outcome.duration_seconds, self._timing
         finish_time, rate_limit = now + timing.compute_move_seconds(move), ""
         target_rate, target_limit = timing.server_files_per_second, "server_files_per_second"
-        if move.target in job.staged_counts and timing.staging_files_per_second:
-            target_rate, target_limit = timing.staging_files_per_second, "staging_files_per_second"
         source_rate = timing.source_files_per_second or SOURCE_SPEED_FACTOR * target_rate
-        for resource, rate, name in (
-            (move.source, source_rate, "source_files_per_second"),
-            (move.target, target_rate, target_limit),
-            (None, timing.fleet_files_per_second, "fleet_files_per_second"),
+        if move.target in job.staged_targets and timing.staging_files_per_second:
+            target_rate, target_limit = timing.staging_files_per_second, "staging_files_per_second"
+            source_rate = max(source_rate, target_rate)
+        target_seconds = move.file_count / target_rate
+        if (byte_seconds := move.size_bytes / timing.server_bytes_per_second) > target_seconds:
+            target_seconds, target_limit = byte_seconds, "server_bytes_per_second"
+        for resource, seconds, name in (
+            (move.source, move.file_count / source_rate, "source_files_per_second"),
+            (move.target, target_seconds, target_limit),
+            (None, move.file_count / timing.fleet_files_per_second, "fleet_files_per_second"),
         ):
-            time = max(self._busy_until.get(resource, now), now) + move.file_count / rate
+            time = max(self._busy_until.get(resource, now), now) + seconds
             self._busy_until[resource] = time
             if time > finish_time:
                 finish_time, rate_limit = time, name
@@ -411,8 +426,9 @@ class Simulation:
             self._apply_moves([move._replace(source=planned_target)])
             self._add_inbound_costs([move._replace(target=planned_target)], -1)
             self._add_inbound_costs([move], 1)
-        self._on_move_started(move)
-        self.outcome.move_count += 1
+        for member in job.groups.get(move.tenant, [move]):
+            self._on_move_started(member)
+            self.outcome.move_count += 1
         self.outcome.file_count += move.file_count
         self.outcome.size_bytes += move.size_bytes
         job.running_count += 1

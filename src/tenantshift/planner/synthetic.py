@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tenantshift.planner.fleet import FILES, Floats, Server, TenantInventory
+from tenantshift.planner.fleet import BYTES, FILES, Floats, Server, TenantInventory
 
 MEAN_FILE_COUNT = 5_000
 MEAN_SIZE_BYTES = 25_000_000
@@ -30,15 +30,25 @@ def _generate_columns(random: np.random.Generator, tenant_count: int) -> tuple[F
 
 
 def generate_region(
-    seed: int, server_count: int, tenant_count: int, file_use: float = 0.7, name_prefix: str = ""
+    seed: int,
+    server_count: int,
+    tenant_count: int,
+    file_use: float = 0.7,
+    name_prefix: str = "",
+    largest_size_bytes: int | None = None,
 ) -> tuple[list[Server], dict[str, TenantInventory]]:
     """Spread tenants at random over equal servers, at a mean `file_use` of their budgets.
 
-    A server whose random share exceeds that budget gets a budget that just holds it.
+    A server whose random share exceeds that budget gets a budget that just holds it. With
+    `largest_size_bytes`, the tenant of each rank has at least that size divided by its rank.
     """
     random = np.random.default_rng(seed)
     names = [f"{name_prefix}tenant-{index}" for index in range(tenant_count)]
     demand = TenantInventory.from_columns(names, *_generate_columns(random, tenant_count)).demand
+    if largest_size_bytes:
+        ranks = np.argsort(np.argsort(-demand[:, BYTES], kind="stable")) + 1
+        sizes = np.maximum(demand[:, BYTES], largest_size_bytes // ranks)
+        demand[:, BYTES] = np.minimum(sizes, largest_size_bytes)
     file_budget = int(demand[:, FILES].sum() / server_count / file_use)
     bounds = np.linspace(0, tenant_count, server_count + 1).astype(int)
     servers, inventories = [], {}

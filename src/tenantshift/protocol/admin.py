@@ -453,9 +453,24 @@ class PlanView(View, frozen=True, kw_only=True):
     moves: list[QueuedMoveView]
     blocked_reason: str | None = None
     estimated_duration_seconds: float | None = None
+    measured_rates: dict[str, float] = {}  # The duration assumes a default for each other rate.
     tenant_count: int = 0  # on `servers`
     missing_spare_count: int = 0  # with as many more empty servers, each tenant would move once
     disconnections: dict[str, str] = {}  # by tenant: why its move ends its client connections
+
+
+class ForecastQuery(Input, frozen=True, kw_only=True):
+    """Selects the hook whose measured duration a forecast uses."""
+
+    hook: Name | None = None
+
+
+class ForecastInput(View, frozen=True, kw_only=True):
+    """Each driver's rates in recent operations, and each server's hosts and major version."""
+
+    measured_rates: dict[str, dict[str, float]]
+    hosts: dict[str, list[str]]
+    major_versions: dict[str, int]
 
 
 class OperationView(View, frozen=True, kw_only=True):

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
+from tenantshift.verification.polling import wait_until
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[3] / "examples" / "inventory"
 SERVERS = "name,file_budget\na,1000\nb,1000\n"
@@ -43,6 +44,60 @@ def test_plan_counts_spare_servers(tmp_path, file_count, expected_spare_count):
     write_inventory(tmp_path, f"t1,a,{file_count},0,\nt2,b,{file_count},0,\n")
     status, plan = run_plan(tmp_path)
     assert (status, plan["spare_server_count"]) == (0, expected_spare_count)
+
+
+def generate_postgres_region(directory):
+    options = ["--server-count=40", "--tenant-count=4000", "--region-count=1", "--driver=postgres"]
+    argv = [DEFAULT_EXECUTABLE, "generate-inventory", directory, *options, "--spare-capacity=0.05"]
+    subprocess.run(argv, check=True)
+
+
+def test_deadline_prints_limits_and_spares_with_which_the_plan_meets_it(tmp_path):
+    generate_postgres_region(tmp_path)
+    hook = "--conversion-seconds=1800"
+    assert run_plan(tmp_path, hook)[1]["duration_seconds"] > 20 * 3600
+    status, plan = run_plan(tmp_path, hook, "--deadline=4h")
+    (region,) = plan["regions"]
+    assert status == 0
+    assert 3 * 3600 < plan["duration_seconds"] <= 4 * 3600
+    assert 5 < region["max_unavailable"] <= region["max_draining"] < 10
+    assert region["spare_server_count"] > 0
+    assert 0.1 < region["spare_capacity"] < 0.25
+
+
+def test_deadline_shorter_than_one_conversion_fails_with_the_fastest_plan(tmp_path):
+    write_inventory(tmp_path, "t1,a,10,0,\nt2,b,10,0,\n")
+    status, plan = run_plan(tmp_path, "--conversion-seconds=1800", "--deadline=10m")
+    assert status == 1
+    assert plan["duration_seconds"] == pytest.approx(1800, abs=10)
+
+
+@pytest.mark.parametrize(
+    "arguments", [["--deadline=soon"], ["--deadline=0h"], ["--deadline=1h", "--max-unavailable=2"]]
+)
+def test_plan_rejects_an_invalid_deadline(tmp_path, arguments):
+    write_inventory(tmp_path, "t1,a,1,0,\n")
+    assert run_plan(tmp_path, *arguments)[0] == 2
+
+
+def test_plan_without_files_uses_the_running_fleet_and_its_measured_hook(create_cluster):
+    cluster = create_cluster(3, hooks={"slow": ["sleep", "5"]})
+    for server in ("db-0", "db-1"):
+        cluster.create_tenants(server, count=3)
+    assumed = cluster.run_json("plan", "--hook=slow")
+    assert (assumed["tenant_count"], assumed["regions"][0]["measured_rates"]) == (6, {})
+
+    cluster.run_json("rebuild", "db-2", "--hook=slow")
+
+    def read_measured_plan():
+        plan = cluster.run_json("plan", "--hook=slow")
+        return "conversion_seconds" in plan["regions"][0]["measured_rates"] and plan
+
+    plan = wait_until(read_measured_plan, "the conversion's duration is stored")
+    assert plan["duration_seconds"] >= 3 * 5 > assumed["duration_seconds"]
+    dry_run = cluster.run_json("rebuild", "db-0", "db-1", "db-2", "--hook=slow", "--dry-run")
+    assert dry_run["duration_seconds"] == pytest.approx(plan["duration_seconds"], rel=0.2)
+    assert cluster.run_command("plan", "--hook=unknown").returncode == 2
 
 
 def test_plan_reports_a_pinned_tenant(tmp_path):

@@ -201,6 +201,35 @@ async def test_dry_run_has_the_moves_of_the_campaign(region):
     assert planned == count_pairs(await region.list_moves())
 
 
+@simulate_region([40, 40, 40, 40, 0], file_count=20)
+async def test_dry_run_forecasts_the_duration_from_the_rates_of_an_earlier_rebuild(region):
+    region.hook_durations = [1.0] * 4
+    spare = admin.ServerUpdate(is_spare=True)
+    await region.call_admin(lambda api: api.servers.update_server("db-4", spare))
+    await region.run_operation(admin.RebuildSpec(servers=["db-0"], hook="convert"))
+    for node in region.orchestrators:
+        node.kill()
+        node.start()
+    spec = admin.RebuildSpec(servers=["db-1", "db-2", "db-3"], hook="convert")
+    await asyncio.sleep(20)
+    plan = await region.call_admin(lambda api: api.operations.preview_operation(spec))
+    view = await region.run_operation(spec)
+    seconds = (view.finished_at - view.created_at).total_seconds()
+    assert plan.estimated_duration_seconds == pytest.approx(seconds, rel=0.2)
+
+
+@simulate_region([8] * 9 + [0])
+async def test_one_spare_gets_further_chains_and_is_replaced(region):
+    region.hook_durations = [30.0] * 9
+    spec = admin.RebuildSpec(
+        servers=[f"db-{index}" for index in range(9)], hook="convert", max_unavailable=3
+    )
+    view = await region.run_operation(spec)
+    assert (view.finished_at - view.created_at).total_seconds() < 4 * 30
+    assert sum(await region.get_server_fields("is_spare")) == 1
+    assert sorted(await region.get_server_fields("tenant_count")) == [0] + [8] * 9
+
+
 STAGING_FAILPOINTS = [
     "orchestrator.before_staging_sync",
     "orchestrator.after_staging_sync",

@@ -1,8 +1,9 @@
 """Builds small fleets for the planner's tests."""
 
 from tenantshift.planner.fleet import Constraints, FleetArrays, Server, TenantInventory
-from tenantshift.planner.simulation import Simulation, Timing
+from tenantshift.planner.simulation import Simulation
 from tenantshift.planner.steps import run_planning
+from tenantshift.planner.timing import Timing
 
 
 def create_server(name, tenants=(), file_budget=1_000_000, max_tenants=4000, **fields):

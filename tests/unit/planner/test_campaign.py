@@ -8,9 +8,9 @@ from tenantshift.planner.continuous import plan_continuous_round
 from tenantshift.planner.drain import plan_drain
 from tenantshift.planner.estimate import estimate_campaign
 from tenantshift.planner.fleet import BYTES, FILES, Constraints, FleetArrays, Server
-from tenantshift.planner.simulation import Timing
 from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import generate_region
+from tenantshift.planner.timing import Timing
 from tests.unit.planner.fleets import create_fleet, create_server, simulate_operation
 
 

@@ -8,10 +8,12 @@ from tenantshift.planner.campaign import Stage, order_servers
 from tenantshift.planner.chains import count_spares, select_chain_drains
 from tenantshift.planner.continuous import list_imbalanced_servers
 from tenantshift.planner.drain import plan_drain
+from tenantshift.planner.estimate import estimate_campaign
 from tenantshift.planner.fleet import BYTES, TENANTS, Constraints, FleetArrays
 from tenantshift.planner.placement import place_new_tenants
 from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import generate_region
+from tenantshift.planner.timing import Timing
 from tests.unit.planner.fleets import create_fleet, create_server, simulate_operation
 
 TENANTS_PER_SERVER = 20
@@ -78,7 +80,7 @@ def test_pinned_tenant_holds_only_its_own_server():
     constraints = Constraints(pinned={"a/0"})
     moves, outcome = simulate_campaign(fleet, inventories, "abcd", constraints=constraints)
     assert "pinned" in outcome.blocked_reason
-    assert {move.source for move in moves} == set("abcd")
+    assert {move.source for move in moves} >= set("abcd")
     assert get_tenant_counts(fleet)["a"] == 1
 
 
@@ -139,3 +141,43 @@ def test_large_campaign_makes_chains_from_free_capacity(file_use):
     moves, outcome = simulate_campaign(fleet, inventories, order_servers(fleet, fleet.names), 2)
     assert outcome.blocked_reason is None
     assert len(moves) <= 1.1 * 30_000
+
+
+@pytest.mark.parametrize(
+    ("conversion_seconds", "max_unavailable", "max_moves_per_tenant"),
+    [(1800, 10, 1.2), (1e6, 1, 1.1)],
+)
+def test_large_campaign_runs_the_chains_that_capacity_and_conversions_allow(
+    conversion_seconds, max_unavailable, max_moves_per_tenant
+):
+    """Each tenant stands for three, so a server fills in 1,500 s. The bound is in chains.md."""
+    servers, inventories = generate_region(0, 167, 167 * 500, file_use=0.9)
+    servers = [replace(server, can_stage=True) for server in servers]
+    fleet = FleetArrays(servers)
+    estimate = estimate_campaign(
+        servers,
+        inventories,
+        Constraints(),
+        rebuilt=order_servers(fleet, fleet.names, max_unavailable),
+        max_unavailable=max_unavailable,
+        max_draining=None,
+        set_labels={},
+        timing=Timing(
+            server_files_per_second=483,
+            staging_files_per_second=3000,
+            cutover_seconds=1.35,
+            conversion_seconds=conversion_seconds,
+        ),
+    )
+    capacity_bound = 167 * (0.7 * 1500 + conversion_seconds) / 16.7
+    bound = max(capacity_bound, 167 * conversion_seconds / max_unavailable)
+    assert (estimate.blocked_reason, estimate.spare_server_count) == (None, 0)
+    assert estimate.duration_seconds <= 1.5 * bound
+    assert estimate.move_count <= max_moves_per_tenant * estimate.tenant_count
+
+
+def test_target_takes_all_tenants_of_a_full_source():
+    budget = {"file_budget": 100 * TENANTS_PER_SERVER}
+    fleet, inventories = create_fleet(create_member("a", **budget), create_member("s", 0, **budget))
+    moves, outcome = simulate_campaign(fleet, inventories, "as")
+    assert (len(moves), outcome.blocked_reason) == (TENANTS_PER_SERVER, None)

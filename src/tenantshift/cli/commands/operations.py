@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime
 from typing import Annotated
 
@@ -261,6 +262,9 @@ def _print_plan(session: CommandSession, specs: RegionalSpecs) -> None:
     missing_spare_count = sum(plan.missing_spare_count for plan in plans)
     is_rebuild = any(isinstance(spec, admin.RebuildSpec) for spec in specs.values())
     moves_per_tenant = round(len(moves) / tenant_count, 2) if is_rebuild and tenant_count else None
+    duration_seconds = max((plan.estimated_duration_seconds or 0.0 for plan in plans), default=0.0)
+    has_duration = bool(moves and duration_seconds and not blocked_reason)
+    rates_text = describe_rates(plan.measured_rates for plan in plans)
     text = formatting.join_sections(
         format_queued_moves(moves, ""),
         "\n".join(
@@ -269,6 +273,8 @@ def _print_plan(session: CommandSession, specs: RegionalSpecs) -> None:
         ),
         f"Dry run: {', '.join(totals)}. Nothing was changed.",
         f"That is {moves_per_tenant:.2f} moves per tenant." if moves_per_tenant else "",
+        f"It would take about {formatting.format_duration(duration_seconds)}. {rates_text}"
+        * has_duration,
         describe_missing_spares(missing_spare_count),
         blocked_reason and f"The operation would be blocked: {blocked_reason}",
     )
@@ -280,8 +286,18 @@ def _print_plan(session: CommandSession, specs: RegionalSpecs) -> None:
         "disconnections": disconnections,
         "moves_per_tenant": moves_per_tenant,
         "missing_spare_count": missing_spare_count,
+        "duration_seconds": round(duration_seconds, 1) if duration_seconds else None,
+        "measured_rates": {plan.region: plan.measured_rates for plan in plans},
     }
     session.print_result(document, text)
+
+
+def describe_rates(rates_by_region: Iterable[Mapping[str, float]]) -> str:
+    """Name the rates that every region has measured."""
+    name_sets = [set(rates) for rates in rates_by_region]
+    if names := sorted(set.intersection(*name_sets) if name_sets else ()):
+        return f"Measured in this fleet: {', '.join(names)}. The other rates are assumed."
+    return "The rates are assumed, until a drain or rebuild has measured them."
 
 
 def describe_missing_spares(count: int) -> str:

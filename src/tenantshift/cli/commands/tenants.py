@@ -1,7 +1,6 @@
 """Commands for the lifecycle of tenants."""
 
 import itertools
-import re
 import time
 from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
@@ -21,6 +20,7 @@ from tenantshift.cli.parameters import (
     SelectorOption,
     TenantArgument,
     YesOption,
+    match_duration,
     parse_labels,
     parse_server_name,
     parse_tenant_name,
@@ -29,8 +29,6 @@ from tenantshift.cli.session import CommandSession
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError, build_error
 from tenantshift.runtime.admin_client import AdminClient
-
-_SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 
 
 def create_tenant(
@@ -165,8 +163,8 @@ def _parse_expiry(text: str) -> datetime:
     """A time without an offset is local."""
     now = datetime.now(UTC)
     try:
-        if match := re.fullmatch(r"(\d+(?:\.\d+)?)([smhd])", text):
-            return now + timedelta(seconds=float(match[1]) * _SECONDS_BY_UNIT[match[2]])
+        if (seconds := match_duration(text)) is not None:
+            return now + timedelta(seconds=seconds)
         expiry = datetime.fromisoformat(text).astimezone(UTC)
     except (ValueError, OverflowError):
         raise typer.BadParameter(f"{text!r} is not a time like 2030-01-31T18:00 or 12h") from None

@@ -54,6 +54,14 @@ async def preview_operation(context: AdminContext, body: admin.OperationSpec) ->
     return await add_move_blockers(services.core, plan, is_drain)
 
 
+@routes.add_route("GET", "/v1/forecast-input")
+async def get_forecast_input(
+    context: AdminContext, query: admin.ForecastQuery
+) -> admin.ForecastInput:
+    """Get the rates that the region has measured, which `plan` uses."""
+    return await context.get_services().operations.get_forecast_input(query.hook)
+
+
 @routes.add_route("POST", "/v1/server-blockers", is_read_only=True)
 async def check_servers(context: AdminContext, body: admin.OperationSpec) -> list[str]:
     """List what the servers of a drain or rebuild would block. Unlike a preview, this is fast."""

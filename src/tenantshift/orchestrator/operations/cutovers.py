@@ -18,6 +18,7 @@ from tenantshift.orchestrator.operations.scheduler import POLL_INTERVAL_SECONDS
 from tenantshift.orchestrator.operations.staging_records import StagingRecord
 from tenantshift.orchestrator.workflows.moves import resume_move
 from tenantshift.planner.cutover_limit import CutoverLimit
+from tenantshift.planner.timing import LARGE_TENANT_BYTES
 from tenantshift.protocol.types import MovePhase
 
 
@@ -28,14 +29,17 @@ def list_inbound_moves(fleet: FleetView, target: str) -> list[MoveRecord]:
 
 
 class CutoverQueue:
-    """The quietest tenants go first, so that the target has little traffic for the longest time."""
+    """The quietest tenants go first, so that the target has little traffic for the longest time.
+
+    Only large tenants precede them, whose long catch-ups then overlap with the other cutovers.
+    """
 
     def __init__(self, context: OperationContext, staging: StagingRecord) -> None:
         self._context = context
         self._fleet = context.core.fleet
         self._staging = staging
         self._queues: dict[str, list[tuple[float, int, str]]] = {}
-        """By source, each move's request rate, size and ID. The next move is the last."""
+        """By source, each move's rank, which ends with its ID. The next move is the last."""
         self._rates: dict[str, float] = {}  # by tenant
         self._resumed_tenants: set[str] = set()
         self._limit = CutoverLimit(context.core.settings.max_concurrent_cutovers)
@@ -75,10 +79,12 @@ class CutoverQueue:
         for source, moves in moves_by_source.items():
             usages = await self._context.reader.read_usage(source) or ()
             self._rates |= {usage.tenant: usage.request_rate for usage in usages}
-            self._queues[source] = sorted(
-                ((self._rates.get(m.tenant, 0.0), m.footprint.size_bytes, m.id) for m in moves),
-                reverse=True,
-            )
+            self._queues[source] = sorted(map(self._rank_move, moves), reverse=True)
+
+    def _rank_move(self, move: MoveRecord) -> tuple[float, int, str]:
+        if (size_bytes := move.footprint.size_bytes) >= LARGE_TENANT_BYTES:
+            return -1.0, -size_bytes, move.id
+        return self._rates.get(move.tenant, 0.0), size_bytes, move.id
 
     def _select_move(self) -> MoveRecord | None:
         scheduler, target = self._context.scheduler, self._staging.target

@@ -16,9 +16,9 @@ from tenantshift.planner.balance import REFILL_POLICY, CampaignServers, plan_bal
 from tenantshift.planner.campaign import (
     REPLANNED_DRAINS_PER_SERVER,
     Stage,
-    count_withdrawn,
     list_servers,
 )
+from tenantshift.planner.chains import list_refilled_servers
 from tenantshift.planner.dispatch import Priority
 from tenantshift.planner.fleet import Plan
 from tenantshift.planner.steps import Planning
@@ -38,7 +38,7 @@ def describe_campaign(context: OperationContext, record: OperationRecord) -> Cam
         for name in context.core.fleet.servers
         if name in record.stages or last_move_times.get(name, context.started_at) >= start_time
     ]
-    return CampaignServers(affected, list_servers(record.stages, Stage.DRAINING, Stage.CONVERTING))
+    return CampaignServers(affected, list_refilled_servers(record.stages, record.spare_count) or ())
 
 
 class EarlyRefillWorkflow(OperationWorkflow):
@@ -46,9 +46,10 @@ class EarlyRefillWorkflow(OperationWorkflow):
     spec_types = (RebuildSpec,)
 
     def is_open(self, record: OperationRecord) -> bool:
-        """With spares, it is not known yet which of the converted servers stay empty."""
-        is_due = Stage.PENDING not in record.stages.values() and not record.spare_count
-        return super().is_open(record) and is_due and count_withdrawn(record.stages) > 0
+        return (
+            super().is_open(record)
+            and list_refilled_servers(record.stages, record.spare_count) is not None
+        )
 
     async def run_step(self, record: OperationRecord) -> None:
         """Offer each converted server to the running drains, then plan the rest of its share."""

@@ -33,6 +33,7 @@ from tenantshift.orchestrator.operations.conversion import ConversionWorkflow
 from tenantshift.orchestrator.operations.drain import DrainOperationWorkflow, ServerDrainWorkflow
 from tenantshift.orchestrator.operations.early_refill import EarlyRefillWorkflow
 from tenantshift.orchestrator.operations.manual_move import ManualMoveWorkflow
+from tenantshift.orchestrator.operations.measured_rates import RateRecorder
 from tenantshift.orchestrator.operations.problems import list_operation_problems
 from tenantshift.orchestrator.operations.progress import ProgressPublisher
 from tenantshift.orchestrator.operations.rebalancer import Rebalancer
@@ -69,6 +70,7 @@ class OperationService(OperationReader):
         context = OperationContext(core)
         super().__init__(context)
         self._rebalancer = Rebalancer(context)
+        self._rate_recorder = RateRecorder(context)
         core.engine.register(ServerDrainWorkflow(context))
         core.engine.register(ConversionWorkflow(context))
         core.engine.register(StagingWorkflow(context))
@@ -88,6 +90,7 @@ class OperationService(OperationReader):
             tasks.create_task(self._context.scheduler.run())
             tasks.create_task(ProgressPublisher(self._context).run())
             tasks.create_task(self._rebalancer.run())
+            tasks.create_task(self._rate_recorder.run())
 
     async def submit_operation(
         self, operation_id: str, spec: admin.OperationSpec
@@ -140,6 +143,10 @@ class OperationService(OperationReader):
     async def preview_operation(self, spec: admin.OperationSpec) -> admin.PlanView:
         await self._core.wait_for_first_heartbeats()
         return await submission.preview_operation(self._context, spec)
+
+    async def get_forecast_input(self, hook: str | None) -> admin.ForecastInput:
+        await self._core.wait_for_first_heartbeats()
+        return await submission.build_forecast_input(self._context, hook)
 
     async def select_servers(self, spec: admin.OperationSpec) -> list[str]:
         await self._core.wait_for_first_heartbeats()

@@ -5,18 +5,20 @@ from tenantshift.orchestrator.core.operation_records import allows_downgrade, fi
 from tenantshift.orchestrator.core.windows import describe_window_wait
 from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.manual_move import check_move_fits, plan_manual_move
+from tenantshift.orchestrator.operations.measured_rates import read_measured_rates
 from tenantshift.orchestrator.operations.progress import build_queued_move_view
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.server_states import (
     check_can_claim,
 )
 from tenantshift.planner.balance import MEASURED_REBALANCE_POLICY, REFILL_POLICY
-from tenantshift.planner.campaign import choose_max_draining, order_servers
-from tenantshift.planner.chains import count_spares
+from tenantshift.planner.campaign import order_servers
+from tenantshift.planner.chains import choose_default_max_draining, count_spares
 from tenantshift.planner.dispatch import Priority
 from tenantshift.planner.fleet import PlannedMove
-from tenantshift.planner.simulation import Simulation, Timing
+from tenantshift.planner.simulation import Simulation
 from tenantshift.planner.steps import Planning
+from tenantshift.planner.timing import build_timing
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 
@@ -54,10 +56,12 @@ def resolve_max_draining(
         return None
     if spec.max_draining or spec.health_hook:
         return spec.max_draining
-    fleets = map(context.reported.build_fleet, context.list_drivers(servers))
-    active = [server for fleet in fleets for server in fleet.servers if server.is_active]
-    spare_count = count_campaign_spares(context, spec, servers)
-    return choose_max_draining(spec.max_unavailable, active, spare_count)
+    for driver in context.list_drivers(servers):  # A campaign has one.
+        fleet = context.reported.build_fleet(driver)
+        rates = read_measured_rates(context.core.catalog.mirror, driver, spec.hook)
+        timing = build_timing(driver, rates)
+        return choose_default_max_draining(fleet, servers, spec.max_unavailable, timing)
+    return None
 
 
 def count_campaign_spares(
@@ -117,13 +121,17 @@ async def preview_operation(context: OperationContext, spec: admin.OperationSpec
         )
     views, blocked_reason, duration_seconds, missing_spare_count = [], None, 0.0, 0
     max_draining = resolve_max_draining(context, spec, servers)
+    hook = spec.hook if isinstance(spec, admin.RebuildSpec) else None
+    rates: dict[str, float] = {}
     has_work = bool(servers) or isinstance(spec, admin.RebalanceSpec)
     for driver in context.list_drivers(servers) if has_work else ():
         snapshot = await context.reader.take_snapshot(driver)
         if allows_downgrade(spec):
             snapshot.fleet.allow_downgrades()
         moves: list[PlannedMove] = []
-        simulation = Simulation(snapshot.fleet, snapshot.constraints, Timing(), moves.append)
+        rates = read_measured_rates(context.core.catalog.mirror, driver, hook)
+        timing = build_timing(driver, rates)
+        simulation = Simulation(snapshot.fleet, snapshot.constraints, timing, moves.append)
         own_servers = [name for name in servers if name in snapshot.fleet.indexes]
         await context.reader.run_planning(
             snapshot, _simulate(simulation, spec, own_servers, max_draining)
@@ -140,8 +148,22 @@ async def preview_operation(context: OperationContext, spec: admin.OperationSpec
         blocked_reason=blocked_reason
         or (describe_window_wait(context.core, spec) if views else None),
         estimated_duration_seconds=duration_seconds,
+        measured_rates=rates,
         tenant_count=tenant_count,
         missing_spare_count=missing_spare_count,
+    )
+
+
+async def build_forecast_input(context: OperationContext, hook: str | None) -> admin.ForecastInput:
+    """Describe what `plan` needs besides the lists of servers and tenants."""
+    if hook is not None:
+        _check_hooks(context, admin.RebuildSpec(hook=hook))
+    await context.core.catalog.synchronize_mirror()
+    mirror, servers = context.core.catalog.mirror, context.reported.list_servers()
+    return admin.ForecastInput(
+        measured_rates={d: read_measured_rates(mirror, d, hook) for d in context.list_drivers()},
+        hosts={server.name: sorted(server.hosts) for server in servers},
+        major_versions={server.name: server.major_version for server in servers},
     )
 
 
