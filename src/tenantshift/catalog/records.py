@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tenantshift.protocol.admin import ServerSpec
 from tenantshift.protocol.errors import FailureCause
-from tenantshift.protocol.membership import PostgresHosts, ReplicaConfiguration
+from tenantshift.protocol.membership import EndpointChange, PostgresHosts, ReplicaConfiguration
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import (
     EMPTY_LOG_POSITION,
@@ -59,6 +59,8 @@ class ServerRecord(Record, frozen=True, kw_only=True):
     operation_id: str | None = None  # the operation that is draining or rebuilding the server
     member_addresses: dict[str, str] = {}  # RPC addresses; heartbeats may have newer ones
     postgres_hosts: dict[str, PostgresHosts] = {}  # by member
+    endpoint_change: EndpointChange | None = None
+    next_endpoint_change: EndpointChange | None = None  # applies from the next incarnation
 
     pending_limits: ServerLimits | None = None  # replace `limits` once the server accepts them
     needs_seal: bool = False  # a drained server has lost its seal with its disks

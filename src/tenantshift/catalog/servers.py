@@ -11,7 +11,7 @@ from tenantshift.catalog.server_states import change_server_state
 from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
-from tenantshift.protocol.membership import ReplicaConfiguration
+from tenantshift.protocol.membership import ChangeEndpoint, ReplicaConfiguration
 from tenantshift.protocol.types import CopyId, Footprint, ServerState, UsageReport
 
 _POSSIBLY_SEALED_STATES = (ServerState.DRAINING, ServerState.DRAINED)
@@ -120,8 +120,17 @@ def write_next_incarnation(
         configuration=ReplicaConfiguration(server.members),
         needs_seal=server.state is ServerState.DRAINED,
         needs_unseal=False,
+        endpoint_change=server.next_endpoint_change or server.endpoint_change,
+        next_endpoint_change=None,
     )
     return write_server(transaction, successor)
+
+
+def change_next_endpoint(transaction: RecordTransaction, request: ChangeEndpoint) -> ServerRecord:
+    server = read_server(transaction, request.server).server
+    if (server.incarnation, server.state) != (request.incarnation, ServerState.REBUILDING):
+        raise RefusedError(f"server {server.name} is not converting {request.incarnation=}")
+    return write_server(transaction, replace(server, next_endpoint_change=request.change))
 
 
 def apply_report(records: ServerRecords, report: UsageReport | None) -> CapacityRecord:

@@ -13,7 +13,9 @@ async def serve_agent(settings: AgentSettings, context: ProcessContext) -> None:
     agent = Agent(
         settings,
         context.environment,
-        HookRunner(settings.hooks, settings.hook_timeout_seconds, settings.hook_variables).run_hook,
+        HookRunner(
+            settings.hooks, settings.hook_timeout_seconds, settings.hook_variables
+        ).run_conversion_hook,
         lambda: context.get_credentials().passwords,
     )
     Gauge("tenantshift_member_serving", "1 if this member is the primary").set_function(

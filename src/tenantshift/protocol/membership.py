@@ -81,6 +81,17 @@ class ForcedStart(Struct, frozen=True, array_like=True):
     log_end: LogPosition
 
 
+PostgresHosts = tuple[tuple[str, int], ...]  # the hosts and ports of an agent's connection string
+
+
+class EndpointChange(Struct, frozen=True):
+    """A conversion hook's new instance. It replaces `configured` in the connection string."""
+
+    configured: PostgresHosts
+    host: str
+    port: int
+
+
 class ServerAssignment(Struct, frozen=True, kw_only=True):
     """What the catalog records about a server. Members persist it, so it survives the catalog."""
 
@@ -96,6 +107,7 @@ class ServerAssignment(Struct, frozen=True, kw_only=True):
     server_count: int = 0  # of the region, which determines the heartbeat interval
     server_id: str | None = field(default=None, name="first_identity")  # see `ServerRecord`
     forced_starts: tuple[ForcedStart, ...] = ()  # only members know them, not the catalog
+    endpoint_change: EndpointChange | None = None
 
     def is_successor_of(self, stored: "ServerAssignment") -> bool:
         """Whether this is a later incarnation of the server of `stored`, and not of a namesake."""
@@ -133,9 +145,6 @@ class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     resources: ServerResources = ServerResources()
     connections: ConnectionUsage | None = None
     problems: tuple[Problem, ...] = ()  # shown by `status`; unlike `problem`, the member may serve
-
-
-PostgresHosts = tuple[tuple[str, int], ...]  # the hosts and ports of an agent's connection string
 
 
 class Heartbeat(Request[AssignmentReply], frozen=True, kw_only=True):
@@ -191,6 +200,14 @@ class ReadAssignment(Request[AssignmentReply], frozen=True):
     """Unlike the reply to a heartbeat, this one reflects every earlier change of the catalog."""
 
     server: str
+
+
+class ChangeEndpoint(Request[AssignmentReply], frozen=True):
+    """Give the incarnations after `incarnation`, which is being converted, another instance."""
+
+    server: str
+    incarnation: int
+    change: EndpointChange
 
 
 class RequestPromotion(Request[AssignmentReply], frozen=True, kw_only=True):

@@ -8,6 +8,7 @@ import sysconfig
 import tempfile
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from tenantshift.protocol.errors import RefusedError
 
@@ -43,6 +44,16 @@ class HookRunner:
     async def run_hook(self, name: str, server: str, incarnation: int) -> None:
         """Raise `RefusedError`, with the end of the hook's output, unless it exits with 0."""
         await self._run_hook(name, server, {"TENANTSHIFT_INCARNATION": str(incarnation)})
+
+    async def run_conversion_hook(self, name: str, server: str, incarnation: int) -> str:
+        """Like `run_hook`, but return what the hook has written to its endpoint file."""
+        with tempfile.NamedTemporaryFile(prefix="tenantshift-endpoint-") as file:
+            variables = {
+                "TENANTSHIFT_INCARNATION": str(incarnation),
+                "TENANTSHIFT_ENDPOINT_FILE": file.name,
+            }
+            await self._run_hook(name, server, variables)
+            return Path(file.name).read_text(errors="replace").strip()
 
     async def read_hook_result(self, name: str, server: str, variables: Mapping[str, str]) -> str:
         """Like `run_hook`, but return the first line of its standard output, which no error has."""

@@ -117,5 +117,6 @@ def _build_server_record(assignment: ServerAssignment) -> ServerRecord:
         labels=assignment.labels,
         incarnation=assignment.incarnation,
         server_id=assignment.server_id,
+        endpoint_change=assignment.endpoint_change,
         version=assignment.catalog.revision if assignment.catalog else 0,
     )

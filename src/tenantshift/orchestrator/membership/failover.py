@@ -21,6 +21,7 @@ from tenantshift.catalog.rollbacks import (
 )
 from tenantshift.catalog.servers import (
     build_unknown_server_error,
+    change_next_endpoint,
     get_server_keys,
     read_region,
     start_next_incarnation,
@@ -37,6 +38,7 @@ from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError
 from tenantshift.protocol.membership import (
     AssignmentReply,
+    ChangeEndpoint,
     CheckLedger,
     Heartbeat,
     ProposeInSync,
@@ -238,6 +240,7 @@ class Failover:
     def register_handlers(self, dispatcher: Dispatcher) -> None:
         dispatcher.register(CheckLedger, partial(build_verdict, self._core))
         dispatcher.register(ReadAssignment, self.read_assignment)
+        dispatcher.register(ChangeEndpoint, self.change_endpoint)
         dispatcher.register(RequestPromotion, self.request_promotion)
         dispatcher.register(ProposeInSync, self.propose_in_sync)
 
@@ -286,6 +289,11 @@ class Failover:
         server = await self._catalog.read_record(SERVERS[request.server])
         if server is None:
             raise build_unknown_server_error(request.server)
+        return self._fleet.get_assignment_reply(server)
+
+    async def change_endpoint(self, request: ChangeEndpoint) -> AssignmentReply:
+        change = partial(change_next_endpoint, request=request)
+        server = await self._catalog.transact(get_server_keys(request.server), change)
         return self._fleet.get_assignment_reply(server)
 
     async def propose_in_sync(self, request: ProposeInSync) -> AssignmentReply:

@@ -23,6 +23,7 @@ from tenantshift.postgres.schema.roles import (
     refuse_other_public_grants,
 )
 from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.session import SqlBusyError
 from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.errors import RefusedError, StaleEpochError, UnavailableError
@@ -33,6 +34,7 @@ from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import CopyId, MoveParameters
 
 REPLY_TIMEOUT_SECONDS = 5.0
+PROBE_TIMEOUT_SECONDS = 3.0
 
 
 class TenantAccess(Struct, frozen=True):
@@ -116,6 +118,15 @@ class AccessExport:
             self._entry.types_epoch,
             self._origin,
         )
+
+    async def refresh_verifiers(self) -> None:
+        """Let `build_role_check` see a new password, although the agent is no superuser."""
+        names = [r.name for r in self._sent.roles.roles if r.verifier] if self._sent else []
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+                await self._server.refresh_verifiers(names, 0)
+        except (UnavailableError, TimeoutError) as error:
+            raise SqlBusyError(f"cannot check the passwords of the tenant: {error!r}") from None
 
     def build_role_check(self) -> list[str]:
         """Return statements for the handoff's transaction, which fail after a later revocation."""
