@@ -218,6 +218,7 @@ class FleetView:
             configuration=server.configuration,
             server_id=server.server_id,
             server_count=self._server_count,
+            endpoint_change=server.endpoint_change,
             catalog=version if self.is_confirmed(server) else None,
         )
         return AssignmentReply(

@@ -320,6 +320,8 @@ class PostgresDriver:
         if isinstance(record, records.CopyFenced):
             return build_rename_effects(self._rename, is_allowed=False)
         outgoing = self._outgoing.get(record.move.target_copy)
+        if outgoing:
+            await outgoing.access.refresh_verifiers()
         lock_timeout = f"SET LOCAL lock_timeout = '{HANDOFF_LOCK_TIMEOUT_SECONDS}s'"
         check = build_property_check(name, outgoing.property_digest if outgoing else "")
         await self._handoff_rename.commit_rename(self._rename, [*preamble, lock_timeout], check)
