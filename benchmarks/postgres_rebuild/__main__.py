@@ -17,7 +17,8 @@ from typing import Any
 import msgspec
 
 from benchmarks.common import build_pooling_settings
-from benchmarks.postgres_rebuild import peer
+from benchmarks.postgres_rebuild import managed_servers, peer
+from benchmarks.postgres_rebuild.databases import OWNER_PASSWORD
 from benchmarks.postgres_rebuild.measurement import PostgresMeasurement
 from benchmarks.postgres_rebuild.report import format_report
 from benchmarks.postgres_rebuild.resources import Machine, sample_machines
@@ -51,6 +52,7 @@ def build_postgres_parser() -> argparse.ArgumentParser:
     add("--gateway-count", type=int, default=1, help="on each such machine, or the control plane's")
     add("--drain", action="store_true", help="only drain the --rebuilt-count servers")
     add("--new-version", type=int, default=18, help="of PostgreSQL")
+    add("--restricted-role", action="store_true", help="from version 16, with no superuser")
     add("--differing-schemas", action="store_true", help="vary each tenant's tables and columns")
     add("--schema-file", type=Path, help="SQL of an application, instead of the 600 tables")
     add(
@@ -89,6 +91,8 @@ def parse_postgres_options() -> argparse.Namespace:
         parser.error("--script needs a --plan, or a --spare-count of at least 1")
     if options.drain and (options.script or options.plan):
         parser.error("--drain cannot be combined with --script or --plan")
+    if options.restricted_role and (options.addresses or options.isolation):
+        parser.error("--restricted-role needs --no-isolation, and one machine")
     options.script = "plain" if options.plan else options.script
     options.peer_concurrency = options.peer_concurrency or PEER_CONCURRENCIES.get(options.script)
     options.loaded_servers = options.servers
@@ -188,6 +192,9 @@ def main() -> None:
             remote_fleet.issue_secrets(options, fleet)
         elif options.host_index:
             run_server_host(options, fleet)
+        elif options.restricted_role:
+            with managed_servers.run_managed_servers(options, fleet, OWNER_PASSWORD) as fleet:
+                run_benchmark(options, fleet)
         else:
             run_benchmark(options, fleet)
     finally:

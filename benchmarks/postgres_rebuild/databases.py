@@ -9,6 +9,7 @@ import psycopg
 
 from benchmarks.postgres import tenants
 from benchmarks.postgres.tenants import TEMPLATE, execute_statements
+from benchmarks.postgres_rebuild.managed_servers import AGENT_ROLE
 from benchmarks.postgres_rebuild.servers import ServerDirectory
 from benchmarks.rebuild.tenants import ZIPF_EXPONENT
 
@@ -115,6 +116,8 @@ def _create_database(
         f"CREATE ROLE {tenant.owner} LOGIN PASSWORD '{OWNER_PASSWORD}'",
         f"CREATE DATABASE {tenant.name} TEMPLATE {TEMPLATE} OWNER {tenant.owner} "
         "STRATEGY FILE_COPY",
+        *[f"GRANT {tenant.owner} TO {AGENT_ROLE} WITH ADMIN TRUE, INHERIT FALSE, SET FALSE"]
+        * options.restricted_role,
     )
     conninfo = servers.get_conninfo(tenant.server, tenant.name)
     variations = _build_variations(options, conninfo, tenant) if options.differing_schemas else []

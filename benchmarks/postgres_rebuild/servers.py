@@ -8,6 +8,7 @@ import re
 import psycopg
 from psycopg.conninfo import make_conninfo
 
+from benchmarks.postgres_rebuild.managed_servers import read_ports
 from tenantshift.verification.cluster import LocalCluster
 from tenantshift.verification.polling import wait_until
 
@@ -34,6 +35,12 @@ class ServerDirectory:
         self._ports = json.loads((cluster.state_directory / "deployment.json").read_bytes())[
             "ports"
         ]
+        if options.restricted_role:
+            self._ports["127.0.0.1"] |= {
+                f"{server}-postgres-{index}/sql": port
+                for server, ports in read_ports(options.directory).items()
+                for index, port in enumerate(ports)
+            }
 
     def list_instances(self, server: str) -> list[tuple[str, int]]:
         """The initial primary is first."""

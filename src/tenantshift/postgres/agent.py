@@ -2,20 +2,20 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from typing import Any
 
 import structlog
 
 from tenantshift.concurrency.periodic import PeriodicTask
-from tenantshift.handoff.administration import RunHook
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.failover import takeover
 from tenantshift.postgres.failover.election import AgentElection
 from tenantshift.postgres.failover.peers import AgentStatus, ProbeAgent
 from tenantshift.postgres.generation import REQUEST_ROUTES, AgentContext, AgentPrimary
 from tenantshift.postgres.monitors.facts import collect_facts
+from tenantshift.postgres.moves.replaced_instances import apply_endpoint_change, check_new_endpoint
 from tenantshift.postgres.sql.hosts import (
     PrimaryHost,
     build_connection_parameters,
@@ -30,6 +30,7 @@ from tenantshift.protocol import membership
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import (
+    TRANSIENT_ERRORS,
     NotPrimaryError,
     PrimaryUnreachableError,
     TenantshiftError,
@@ -59,7 +60,7 @@ class Agent:
         self,
         settings: AgentSettings,
         environment: Environment,
-        run_hook: RunHook,
+        run_hook: Callable[[str, str, int], Awaitable[str]],
         get_passwords: Callable[[], Mapping[str, str]],
     ) -> None:
         self._settings = settings
@@ -143,7 +144,7 @@ class Agent:
             rpc_address=self._settings.rpc_address,
             http_address=self._settings.http_address,
             report=self.build_report(),
-            postgres_hosts=parse_hosts(self._settings.connection_string),
+            postgres_hosts=parse_hosts(self._get_connection_string()),
         )
 
     def _get_known_position(self) -> LogPosition:
@@ -206,15 +207,33 @@ class Agent:
         await self._control_plane.call(membership.ReadAssignment(server))
         self._election.require_incarnation(incarnation)
         try:
-            await self._run_hook(name, server, incarnation)
+            if endpoint := await self._run_hook(name, server, incarnation):
+                configured, password = self._settings.connection_string, self._get_password()
+                change = await check_new_endpoint(endpoint, server, configured, password)
+                await self._report_endpoint(membership.ChangeEndpoint(server, incarnation, change))
         except Exception:
             if self._primary:
                 await self._primary.driver.conversion_check.record_hook_failure()
             raise
 
+    async def _report_endpoint(self, request: membership.ChangeEndpoint) -> None:
+        """Wait for an orchestrator, because a failure would run the hook again."""
+        while True:
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                await self._control_plane.call(request)
+                return
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+
+    def _get_password(self) -> str | None:
+        return self._get_passwords().get(self._settings.get_password_key())
+
+    def _get_connection_string(self) -> str:
+        assignment = self._election.assignment
+        change = assignment.endpoint_change if assignment else None
+        return apply_endpoint_change(self._settings.connection_string, change)
+
     def _get_connection_parameters(self) -> dict[str, Any]:
-        password = self._get_passwords().get(self._settings.get_password_key())
-        return build_connection_parameters(self._settings.connection_string, password)
+        return build_connection_parameters(self._get_connection_string(), self._get_password())
 
     async def _follow_or_lead(self) -> None:
         assignment = self._election.assignment

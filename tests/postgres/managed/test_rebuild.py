@@ -84,7 +84,7 @@ def test_unusable_endpoint_pauses_the_rebuild(create_cluster):
         ):
             return_endpoint(cluster, wait_for_hook(cluster), address)
             assert expected in str(cluster.wait_for_operation(operation_id, "paused"))
-            cluster.run_json("op", "resume", operation_id, "--detach")
+            cluster.run_json("resume", operation_id)
 
         with instance.external.connect() as connection:
             connection.execute("DROP DATABASE reports")

@@ -110,7 +110,8 @@ def list_databases(cluster, server):
     with connect_to_server(cluster, server) as connection:
         return fetch_value(
             connection,
-            "SELECT ARRAY(SELECT datname FROM pg_database WHERE oid >= 16384 ORDER BY 1)",
+            "SELECT ARRAY(SELECT datname FROM pg_database "
+            "WHERE oid >= 16384 AND datname <> 'provider_admin' ORDER BY 1)",  # a vendor's
         )
 
 

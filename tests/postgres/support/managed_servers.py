@@ -43,7 +43,6 @@ def configure_restricted_role(primary):
     with primary.connect() as connection:
         for statement in script.split(";\n"):
             connection.execute(statement)
-        connection.execute("ALTER DATABASE postgres SET tenantshift.test_restricted = on")
 
 
 def grant_role_administration(connection, *roles):

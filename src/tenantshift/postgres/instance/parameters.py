@@ -17,7 +17,7 @@ from tenantshift.runtime.tls import CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 MAINTENANCE_FILE_NAME = "maintained-databases"
 """The file of databases that the supervisor itself may enter before an agent admits clients."""
 
-_PARAMETERS = {
+DEFAULT_PARAMETERS = {
     "wal_level": "logical",
     "max_connections": "300",
     "max_wal_senders": "64",
@@ -46,7 +46,7 @@ _PARAMETERS = {
 def build_parameters(settings: InstanceSettings, directory: ServiceDirectory) -> dict[str, str]:
     """Also write the files that the settings name."""
     files = directory.child_path
-    parameters = _PARAMETERS | {
+    parameters = DEFAULT_PARAMETERS | {
         "hba_file": str(files / "pg_hba.conf"),
         ADMISSION_FILE_SETTING: str(files / ADMISSION_FILE_NAME),
     }

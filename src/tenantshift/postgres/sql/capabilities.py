@@ -41,8 +41,6 @@ async def detect_capabilities(session: SqlSession, host_count: int) -> ServerCap
     if session.is_superuser:
         return SUPERUSER_CAPABILITIES
     role, database = map(quote_identifier, (session.info.user, session.info.dbname))
-    if not await session.fetch_value("SELECT current_setting('tenantshift.test_restricted', true)"):
-        raise RefusedError(f"the agent needs a superuser: ALTER ROLE {role} SUPERUSER")
     if session.major_version < MIN_RESTRICTED_VERSION:
         raise RefusedError(
             f"before PostgreSQL {MIN_RESTRICTED_VERSION}, the agent needs a superuser: "
