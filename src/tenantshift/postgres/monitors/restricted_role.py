@@ -5,6 +5,7 @@ from tenantshift.postgres.schema.role_rights import (
     find_unknown_passwords,
 )
 from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.sql.settings_check import IS_PLUGIN_ALLOWED
 from tenantshift.postgres.state.vendor_objects import IS_VENDOR_DATABASE
 from tenantshift.protocol.postgres import DatabaseRole, Finding
 
@@ -43,6 +44,9 @@ async def check_restricted_role(server: PostgresServer, roles: list[DatabaseRole
         *await find_unknown_passwords(server, roles),
     ]
     findings = [*(Finding("error", *conflict) for conflict in conflicts if conflict), *_LIMITS]
+    if await server.fetch_column(f"SELECT {IS_PLUGIN_ALLOWED}") != [True]:
+        problem = "output_plugin_libraries lacks test_decoding, so moves use dump"
+        findings.append(Finding("error", problem, "add it in the server's parameters"))
     if names := await server.fetch_column(_HIDDEN_DEFAULTS_QUERY):
         problem = f"the agent cannot see the server's values of {', '.join(names)}"
         fix = "reset those settings of its role and of its database"

@@ -34,6 +34,7 @@ from tenantshift.postgres.sql.session import (
     SqlBusyError,
     SqlError,
 )
+from tenantshift.postgres.sql.settings_check import can_decode_changes
 from tenantshift.postgres.state.ledger_store import LedgerStore
 from tenantshift.postgres.state.names import (
     TEMPLATE_PATTERN,
@@ -168,7 +169,7 @@ class PostgresDriver:
         await self.lifecycle.import_checkpoints.create_table()
         await self.lifecycle.roles.create_tables()
         await self.server.configure_bulk_writes(has_standbys=self.standbys.required_count > 0)
-        self.can_stream = await self.server.fetch_column("SHOW wal_level") == ["logical"]
+        self.can_stream = await can_decode_changes(self.server)
         for copy in self.ledger.state.copies:
             self._track_reservation(copy)
         await self.refresh_usage()

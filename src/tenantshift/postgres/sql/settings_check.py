@@ -49,6 +49,8 @@ _OTHER_REPLICATION_QUERY = f"""
 SELECT (SELECT count(*) FROM pg_replication_slots WHERE NOT temporary), count(*)
 FROM pg_stat_replication WHERE NOT starts_with(application_name, '{APPLICATION_NAME}')
 """
+IS_PLUGIN_ALLOWED = """(has_parameter_privilege('output_plugin_libraries', 'SET')
+    OR coalesce(current_setting('output_plugin_libraries', true) ~ 'test_decoding', true))"""
 _MANAGER_QUERY = f"""
 SELECT current_setting('{LAUNCHED_SETTING}', true) IS NOT DISTINCT FROM 'on', (
     SELECT current_setting('cluster_name') FROM pg_stat_activity JOIN pg_roles r ON r.oid = usesysid
@@ -84,6 +86,11 @@ class SettingsManager(NamedTuple):
 
 async def read_settings_manager(session: SqlSession) -> SettingsManager:
     return SettingsManager(*(await session.fetch_rows(_MANAGER_QUERY))[0])
+
+
+async def can_decode_changes(server: PostgresServer) -> bool:
+    query = f"SELECT current_setting('wal_level') = 'logical' AND {IS_PLUGIN_ALLOWED}"
+    return await server.fetch_column(query) == [True]
 
 
 async def check_settings(

@@ -81,7 +81,8 @@ def build_plugin_permission(plugins: Sequence[str]) -> str:
     """Since 15.19, 16.15, 17.11 and 18.6, even a superuser's session uses only listed plugins."""
     return (
         f"SELECT set_config('output_plugin_libraries', '{', '.join(plugins)}', false) "
-        "WHERE current_setting('output_plugin_libraries', true) IS NOT NULL"
+        "WHERE current_setting('output_plugin_libraries', true) IS NOT NULL "
+        "AND has_parameter_privilege('output_plugin_libraries', 'SET')"
     )
 
 
