@@ -72,5 +72,5 @@ def test_doctor_lists_what_it_cannot_check(cluster):
         "the vendor's databases are ignored: provider_admin",
         f'does not know the current password of role "{name}"',
     ):
-        assert any(expected in problem for problem in problems), problems
-    assert not any("permission denied" in problem for problem in problems), problems
+        assert any(expected in problem for problem in problems), "\n".join(problems)
+    assert not any("permission denied" in problem for problem in problems), "\n".join(problems)

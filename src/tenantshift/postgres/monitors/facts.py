@@ -11,7 +11,7 @@ from tenantshift.postgres.access.commands import (
     read_occupied_graph,
 )
 from tenantshift.postgres.monitors.passwords import check_owner_password
-from tenantshift.postgres.monitors.restricted_role import check_restricted_role
+from tenantshift.postgres.monitors.restricted_role import check_restricted_role, prepare_inspection
 from tenantshift.postgres.moves.driver import PostgresDriver
 from tenantshift.postgres.schema.features import read_features
 from tenantshift.postgres.schema.role_uses import find_using_databases
@@ -28,6 +28,12 @@ _SESSION_DEFAULTS = (
     *("lc_monetary", "lc_numeric", "lc_time", "default_transaction_isolation"),
     *("standard_conforming_strings", "bytea_output"),
 )
+# This includes a change that the next reload will apply.
+_FILE_DEFAULTS_QUERY = """
+SELECT name, file_value FROM pg_settings s, LATERAL (
+    SELECT setting AS file_value FROM pg_file_settings f WHERE lower(f.name) = lower(s.name)
+    ORDER BY seqno DESC LIMIT 1) latest WHERE name = ANY(%s::text[])
+"""
 _COLLATION_VERSIONS_QUERY = """
 SELECT library, version FROM (
     SELECT DISTINCT ON (1) CASE collprovider WHEN 'i' THEN 'ICU' ELSE 'libc' END, oid
@@ -38,7 +44,6 @@ _ASYNCHRONOUS_REPLICATION_QUERY = """
 SELECT bool_and(sync_state = 'async') FROM pg_stat_replication JOIN pg_stat_activity USING (pid)
 WHERE datid IS NULL AND replay_lsn IS NOT NULL
 """
-_LOGINS_QUERY = "SELECT rolname FROM pg_roles WHERE rolcanlogin"
 _OWNERS_QUERY = """
 SELECT DISTINCT rolname, rolcanlogin AND NOT rolsuper,
     rolpassword IS NOT NULL OR NOT current_setting('is_superuser')::bool
@@ -54,7 +59,12 @@ async def collect_facts(
     server = driver.server
     databases = await driver.names.list_databases()
     defaults = await server.read_default_settings()
-    await server.refresh_verifiers(await server.fetch_column(_LOGINS_QUERY), 0)
+    if server.capabilities.is_superuser:
+        defaults = defaults | dict(
+            await server.fetch_rows(_FILE_DEFAULTS_QUERY, [*_SESSION_DEFAULTS])
+        )
+    else:
+        await prepare_inspection(server, databases)
     roles = await list_enabled_roles(server)
     is_stored_password = driver.lifecycle.roles.access_check.is_stored_password
     facts = ServerFacts(

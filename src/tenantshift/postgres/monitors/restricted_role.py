@@ -1,11 +1,13 @@
 """What `doctor` says about a server whose agent has no superuser."""
 
+from tenantshift.postgres.fencing.database_access import CAN_ALTER_DATABASE
 from tenantshift.postgres.schema.role_rights import (
     find_missing_administration,
     find_unknown_passwords,
 )
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.settings_check import IS_PLUGIN_ALLOWED
+from tenantshift.postgres.state.ownership import provide_owner_membership
 from tenantshift.postgres.state.vendor_objects import IS_VENDOR_DATABASE
 from tenantshift.protocol.postgres import DatabaseRole, Finding
 
@@ -27,12 +29,26 @@ _LIMITS = [
     ),
 ]
 _VENDOR_DATABASES_QUERY = f"SELECT datname FROM pg_database WHERE {IS_VENDOR_DATABASE} ORDER BY 1"
+_LOGINS_QUERY = """
+SELECT rolname FROM pg_roles WHERE rolcanlogin AND pg_has_role(oid, 'MEMBER WITH ADMIN OPTION')
+"""
+_OWNERS_QUERY = f"""
+SELECT DISTINCT pg_get_userbyid(datdba) FROM pg_database
+WHERE datname = ANY(%s::name[]) AND NOT pg_has_role(datdba, 'USAGE') AND {CAN_ALTER_DATABASE}
+"""
 _HIDDEN_DEFAULTS_QUERY = """
 SELECT DISTINCT split_part(item, '=', 1) FROM pg_db_role_setting, unnest(setconfig) item
 WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
     AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
     AND (setrole, setdatabase) <> (0, 0) AND item !~ '^tenantshift[.]' ORDER BY 1
 """
+
+
+async def prepare_inspection(server: PostgresServer, databases: list[str]) -> None:
+    """Get the right to connect to `databases`, adopted or not, and the current verifiers."""
+    for owner in await server.fetch_column(_OWNERS_QUERY, databases):
+        await provide_owner_membership(server, owner)
+    await server.refresh_verifiers(await server.fetch_column(_LOGINS_QUERY), 0)
 
 
 async def check_restricted_role(server: PostgresServer, roles: list[DatabaseRole]) -> list[Finding]:
