@@ -17,7 +17,8 @@ _LIMITS = [
         "warning",
         "without a superuser, these checks cannot run: free disk space, orphaned files, WAL "
         "archiving, pg_hba.conf rules for clients' addresses, unknown passwords of other logins, "
-        "dictionary files, lost clients and a suspended postmaster. File counts are estimates",
+        "dictionary and stop-word files, preloaded libraries, custom settings in postgresql.conf, "
+        "lost clients and a suspended postmaster. File counts are estimates",
         f"set --byte-budget, and restrict access to the gateways; {_MANUAL}",
     ),
     Finding(
