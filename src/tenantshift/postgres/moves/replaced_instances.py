@@ -26,7 +26,8 @@ def apply_endpoint_change(connection_string: str, change: EndpointChange | None)
         return connection_string
     parameters: dict[str, Any] = conninfo_to_dict(connection_string)
     parameters.pop("hostaddr", None)
-    return make_conninfo(**parameters | {"host": change.host, "port": change.port})
+    parameters.update(host=change.host, port=change.port)
+    return make_conninfo(**parameters)
 
 
 async def check_new_endpoint(
