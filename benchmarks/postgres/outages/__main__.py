@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("faults", nargs="+", choices=[*FAULTS, "overload"])
     parser.add_argument("--run-count", type=int, default=10)
     parser.add_argument("--server-count", type=int, default=3)
+    parser.add_argument("--gateway-count", type=int, default=3)
     parser.add_argument("--tenant-count", type=int, default=12)
     parser.add_argument("--load-fraction", type=float, default=0.7, help="of the measured peak")
     parser.add_argument("--repair-seconds", type=float, default=60, help="longest fault")
@@ -206,7 +207,7 @@ def main() -> None:
             "catalog": "etcd",
             "app_server_count": 0,
             "failpoint_directory": failpoint_directory,
-            "gateway": {},
+            "gateway": {"count": arguments.gateway_count},
             "postgres": {"parameters": {"wal_keep_size": "64MB", "max_wal_size": "96MB"}},
             "server_defaults": {"driver": "postgres", "replica_count": arguments.replica_count},
         }

@@ -13,7 +13,13 @@ import psycopg
 CONNECTION_COUNT = 2
 """For each tenant. One commits each statement, and the other uses explicit transactions."""
 NOT_APPLIED_SQLSTATES = ("40001", "57P01", "57P03")
-_CLIENT_PARAMETERS = {"autocommit": True, "connect_timeout": 2, "tcp_user_timeout": 3000}
+_CLIENT_PARAMETERS = {
+    "autocommit": True,
+    "connect_timeout": 2,
+    "tcp_user_timeout": 3000,
+    "keepalives_idle": 2,
+    "keepalives_interval": 1,
+}
 
 
 @dataclass

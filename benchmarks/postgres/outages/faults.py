@@ -4,11 +4,10 @@ import contextlib
 import re
 from collections.abc import Iterator, Sequence
 
-import psutil
 import psycopg
 
 from tenantshift.verification.cluster import LocalCluster
-from tenantshift.verification.faults.partitions import apply_filter_commands
+from tenantshift.verification.faults.lost_hosts import list_zone_processes, lose_hosts, pause_hosts
 from tenantshift.verification.polling import wait_until
 from tenantshift.verification.postgres import PostgresServers
 from tenantshift.verification.process import ClusterProcess
@@ -38,47 +37,30 @@ def list_victims(cluster: LocalCluster, fault: str, server: str) -> list[Cluster
     (index,) = wait_until(
         lambda: {find_primary_index(cluster, server)} - {None}, f"{server}'s standbys stream"
     )
-    pattern = {
-        "primary_killed": f"{server}-postgres-{index}",
-        "zone_lost": f"(db-.*|catalog.*|.*orchestrator.*)-{index}",
-    }.get(fault, f"{server}(-postgres|-etcd)?-{index}")
-    return [item for item in cluster.get_processes() if re.fullmatch(pattern, item.name)]
+    if fault == "zone_lost":
+        victims = list_zone_processes(cluster, index)
+    else:
+        roles = "-postgres" if fault == "primary_killed" else "(-postgres|-etcd)?"
+        processes = cluster.get_processes(server=server)
+        victims = [
+            item for item in processes if re.fullmatch(f"{server}{roles}-{index}", item.name)
+        ]
+    return victims
 
 
 @contextlib.contextmanager
 def inject_fault(fault: str, victims: Sequence[ClusterProcess]) -> Iterator[None]:
     """A paused host's kernel still answers. A lost host's does not, and it returns by a restart."""
     with contextlib.ExitStack() as repairs:
-        for victim in victims:
-            repairs.callback(victim.resume if fault == "host_paused" else victim.start)
-        rules = _build_drop_rules(victims) if fault.endswith("_lost") else None
-        for victim in victims:
-            victim.pause()
-        if rules:
-            apply_filter_commands(*rules)
-            repairs.callback(apply_filter_commands, "delete table ip lost")
-        for victim in victims:
-            if fault == "primary_killed":
-                victim.kill_process_tree()
-            elif rules:
-                repairs.callback(victim.kill_process_tree)
+        if fault.endswith("_lost"):
+            repairs.enter_context(lose_hosts(victims))
+        elif fault == "host_paused":
+            for victim in victims:
+                repairs.callback(victim.resume)
+            pause_hosts(victims)
+        else:
+            (victim,) = victims
+            repairs.callback(victim.start)
+            victim.pause()  # Otherwise its Patroni could release the lock.
+            victim.kill_process_tree()
         yield
-
-
-def _build_drop_rules(victims: Sequence[ClusterProcess]) -> list[str]:
-    """Other processes can use a victim's ephemeral port for another destination."""
-    pids = {process.pid for victim in victims for process in victim.list_process_tree()}
-    sockets = [item for item in psutil.net_connections("tcp") if item.pid in pids]
-    ports = ",".join({str(item.laddr.port) for item in sockets if not item.raddr})
-    pairs = ",".join({f"{item.laddr.port} . {item.raddr.port}" for item in sockets if item.raddr})
-    matches = (
-        f"tcp sport {{ {ports} }}",
-        f"tcp dport {{ {ports} }}",
-        f"tcp sport . tcp dport {{ {pairs} }}",
-        f"tcp dport . tcp sport {{ {pairs} }}",
-    )
-    return [
-        "add table ip lost",
-        "add chain ip lost drops { type filter hook input priority 0; }",
-        *(f"add rule ip lost drops {match} drop" for match in matches),
-    ]

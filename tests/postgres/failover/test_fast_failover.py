@@ -12,7 +12,13 @@ from tests.postgres.failover.test_partitions import (
     partition_processes,
 )
 from tests.postgres.gateway.test_superseded_routes import start_with_packet_filter
-from tests.postgres.support.connections import is_primary_instance, wait_for_standbys
+from tests.postgres.support.connections import (
+    connect_to_server,
+    connect_to_tenant,
+    fetch_value,
+    is_primary_instance,
+    wait_for_standbys,
+)
 from tests.postgres.support.gateways import pause_processes
 from tests.postgres.support.patroni import (
     call_etcd_members,
@@ -61,6 +67,15 @@ def watch_logs(instances):
     return lambda: "".join(read_log() for read_log in readers)
 
 
+def wait_until_state_is_read(cluster, session):
+    """The gateway reads the catalogs, and then the state, each in a transaction of its own."""
+    query = "SELECT query = 'ROLLBACK' AND now() - state_change > '3s' FROM pg_stat_activity"
+    pid = fetch_value(session, "SELECT pg_backend_pid()")
+    session.execute("RESET work_mem")
+    with connect_to_server(cluster, "db-0") as monitor:
+        wait_until(lambda: fetch_value(monitor, f"{query} WHERE pid = {pid}"), "the state is read")
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause", "outbound", "inbound"])
 def test_lost_primary_is_replaced_once_before_its_lock_expires(
     cluster, packet_filter, instances, fault
@@ -70,6 +85,9 @@ def test_lost_primary_is_replaced_once_before_its_lock_expires(
     read_logs = watch_logs(instances)
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     with check_writers(cluster, tenant) as writers, contextlib.ExitStack() as repairs:
+        idle_session = repairs.enter_context(connect_to_tenant(cluster, tenant))
+        idle_session.execute("SET app.marker = 'kept'")
+        wait_until_state_is_read(cluster, idle_session)
         if fault in ("outbound", "inbound"):
             repairs.enter_context(partition_processes(packet_filter, [primary], standbys, fault))
         else:
@@ -80,6 +98,7 @@ def test_lost_primary_is_replaced_once_before_its_lock_expires(
         wait_until(lambda: "leader_lock_taken" in read_logs(), "a standby takes the lock")
         wait_until(lambda: any(is_primary_instance(cluster, s) for s in standbys), "a promotion")
         writers.wait_for_pooled_write()
+        assert fetch_value(idle_session, "SHOW app.marker") == "kept"
         time.sleep(OBSERVATION_SECONDS if fault == "outbound" else 0)
 
     assert read_logs().count("leader_lock_taken") == 1

@@ -254,3 +254,35 @@ def test_random_process_faults_at_each_step_of_a_failover_lose_no_commit(create_
             writers.wait_for_pooled_write()
             wait_for_standbys(cluster, "db-0")
     assert_instances_have_rows(cluster, tenant, 0)
+
+
+@pytest.mark.extended
+@pytest.mark.timeout(1800)
+@pytest.mark.parametrize("seed", range(4))
+def test_random_faults_at_each_step_of_a_lock_takeover_lose_no_commit(create_cluster, seed):
+    """The standbys alone detect the first fault. Its primary may resume at any later step."""
+    generator, cluster = random.Random(seed), create_server(create_cluster)
+    tenant = create_tenant(cluster)
+    steps = ["primary_is_silent", "leader_lock_taken", "had the session lock", "received promote"]
+    with check_writers(cluster, tenant) as writers:
+        for _ in range(4):
+            primary, *_ = instances = get_instances(cluster)
+            with contextlib.ExitStack() as repairs:
+                logs = {instance: watch_log(instance) for instance in instances}
+                repairs.enter_context(primary.keep_paused())
+                if generator.random() < 0.3:
+                    primary.kill_process_tree()
+                for step in sorted(generator.choices(steps, k=2), key=steps.index):
+                    victim = generator.choice(instances)
+                    with contextlib.suppress(TimeoutError):  # The second fault has prevented it.
+                        victim = wait_until(partial(find_log_line, logs, step), step, 15)
+                    print(f"{step=} {primary=}")
+                    if generator.random() < 0.5:
+                        primary.resume()
+                        primary.start()
+                    inject_process_fault(cluster, generator, victim, repairs)
+                time.sleep(generator.uniform(0, 9))
+            cluster.start()
+            writers.wait_for_pooled_write()
+            wait_for_standbys(cluster, "db-0")
+    assert_instances_have_rows(cluster, tenant, 0)

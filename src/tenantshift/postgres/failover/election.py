@@ -207,10 +207,14 @@ class AgentElection:
             await takeover.wait_for_lease_expiry(
                 host, stored, check.is_synchronous_patroni, notify_clients
             )
+            commit_time = asyncio.get_running_loop().time()
             await start_generation(session, stored, assignment, generation, host.timeline, claim)
             self._is_peer_reachable = False  # The peer is not probed while this agent serves.
             version, capabilities = session.major_version, host.capabilities
-            return PostgresServer(host.parameters, version, generation, capabilities), host
+            server = PostgresServer(host.parameters, version, generation, capabilities)
+            if takeover.is_newly_promoted(host, stored):
+                server.first_commit_time = commit_time
+            return server, host
 
     async def _yield_to_local_agent(self, session: SqlSession) -> bool:
         """Wait once for each empty server if `session` crosses the network, and return True then.

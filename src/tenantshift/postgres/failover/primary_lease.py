@@ -11,7 +11,7 @@ from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.protocol.errors import NotPrimaryError, UnavailableError
 from tenantshift.protocol.gateways import TIMELINE_QUERY, ConfirmPrimary, PrimaryConfirmation
-from tenantshift.protocol.postgres import CONFIRM_PRIMARY, LEASE_ROLE
+from tenantshift.protocol.postgres import CONFIRM_PRIMARY, LEASE_ROLE, PRIMARY_LEASE_SECONDS
 
 MAX_SHARED_AGE_SECONDS = 0.25
 COMMIT_WAIT_SECONDS = 0.3
@@ -34,7 +34,7 @@ class PrimaryConfirmer:
         self._server = server
         self._get_passwords = get_passwords
         self._get_time = asyncio.get_running_loop().time
-        self._confirmed_at = -math.inf
+        self._confirmed_at = server.first_commit_time
         self._commit: asyncio.Task[None] | None = None
         self._has_role = self._is_suspended = False
         self._role_lock = asyncio.Lock()
@@ -71,12 +71,20 @@ class PrimaryConfirmer:
             if self._commit is None or self._commit.done():
                 self._commit = asyncio.create_task(self._commit_message())
                 self._commit.add_done_callback(discard_future)
-            await asyncio.wait([self._commit], timeout=COMMIT_WAIT_SECONDS)
+            if not self._can_reuse_first_commit():
+                await asyncio.wait([self._commit], timeout=COMMIT_WAIT_SECONDS)
         if self._confirmed_at == -math.inf:
             raise UnavailableError(f"{self._server.host}:{self._server.port} has not committed yet")
         server, age_seconds = self._server, self._get_time() - self._confirmed_at
         return PrimaryConfirmation(
             server.host, server.port, self.timeline, age_seconds, server.maintenance_database
+        )
+
+    def _can_reuse_first_commit(self) -> bool:
+        """After a promotion, clients wait for this reply, and the next commit needs a login."""
+        is_recent = self._get_time() - self._confirmed_at < PRIMARY_LEASE_SECONDS / 2
+        return (
+            is_recent and self._confirmed_at == self._server.first_commit_time and self.timeline > 0
         )
 
     async def _commit_message(self) -> None:

@@ -61,7 +61,7 @@ def choose_generation(stored_generation: int, assignment: ServerAssignment, time
     return max(stored_generation, floor + assignment.configuration.generation) + 1
 
 
-def _is_newly_promoted(host: PrimaryHost, stored: StoredIdentity | None) -> bool:
+def is_newly_promoted(host: PrimaryHost, stored: StoredIdentity | None) -> bool:
     """Whether agents have served this server, but not on the timeline of `host`.
 
     After an accepted backup of an earlier timeline, the generation is above that timeline's range.
@@ -77,7 +77,7 @@ def _is_newly_promoted(host: PrimaryHost, stored: StoredIdentity | None) -> bool
 def check_single_primary(primaries: list[PrimaryHost], stored: StoredIdentity | None) -> None:
     """Of two primaries, the older one has the clients until an agent has served the newer one."""
     problem = describe_superseded_primary(primaries)
-    if problem and _is_newly_promoted(primaries[0], stored):
+    if problem and is_newly_promoted(primaries[0], stored):
         raise RefusedError(f"{problem}: stop one of them")
 
 
@@ -92,7 +92,7 @@ async def wait_for_lease_expiry(
     The promotion's own delay has covered each lease whose commit `host` has. With synchronous
     standbys that is every lease, once all of them follow `host`.
     """
-    if not _is_newly_promoted(host, stored):
+    if not is_newly_promoted(host, stored):
         return
     session, get_time = host.session, asyncio.get_running_loop().time
     await session.commit_durably(CONFIRM_PRIMARY)

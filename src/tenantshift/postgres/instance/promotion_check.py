@@ -35,6 +35,8 @@ from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 
 POLL_INTERVAL_SECONDS = 0.1
+PREPARATION_SECONDS = 0.5
+"""The promotion is prepared this long before the leases end."""
 LOG_INTERVAL_SECONDS = 5.0
 REPLAY_TIMEOUT_SECONDS = 5.0
 
@@ -98,12 +100,14 @@ class PromotionCheck:
                 lease_end = min(lease_end, lease_start + PRIMARY_LEASE_SECONDS)
                 standby_count = sum(not peer.may_be_primary for peer in peers.values())
                 is_complete = standby_count == len(self._settings.list_peers())
-                if (is_complete or get_time() > lease_end) and not self._is_replaying_copy(own):
+                start_time = 0.0 if is_complete else lease_end
+                is_due = get_time() > start_time - PREPARATION_SECONDS
+                if is_due and not self._is_replaying_copy(own):
                     await self._restrict_quorum(own, peers)
-                    return await self._prepare_promotion(own, verdict)
-            remaining_seconds = lease_end - get_time()
-            is_last_wait = 0 < remaining_seconds < 2 * POLL_INTERVAL_SECONDS
-            await asyncio.sleep(remaining_seconds if is_last_wait else POLL_INTERVAL_SECONDS)
+                    is_prepared = await self._prepare_promotion(own, verdict)
+                    await asyncio.sleep(start_time - get_time())
+                    return is_prepared
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
         return False
 
     async def copy_missing_wal(self, own: InstanceStatus, peers: PeerStatuses) -> bool:

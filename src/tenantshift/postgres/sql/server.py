@@ -96,6 +96,8 @@ class PostgresServer:
         self.start_time = 0
         self.confirmed_at = math.inf
         """The event loop's time of the latest successful `check_generation`."""
+        self.first_commit_time = -math.inf
+        """The event loop's time before the generation's first commit, if it follows a promotion."""
         self.has_standbys = False
         self.is_restart_expected: Callable[[], bool] = lambda: False
         self.refresh_verifiers: Callable[[Collection[str], float], Awaitable[bool]] = (

@@ -22,6 +22,17 @@ def list_zone_processes(cluster: LocalCluster, index: int) -> list[ClusterProces
     return [leader, *(item for item in others if item.name.endswith(f"-{index}"))]
 
 
+def pause_hosts(processes: Sequence[ClusterProcess], filter_commands: Sequence[str] = ()) -> None:
+    """Stops all of `processes` at one time. A search for descendants can take seconds."""
+    for child in [child for process in processes for child in process.list_process_tree()]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            child.suspend()
+    if filter_commands:
+        apply_filter_commands(*filter_commands)
+    for process in processes:
+        process.pause()
+
+
 @contextlib.contextmanager
 def lose_hosts(processes: Sequence[ClusterProcess], is_restarted: bool = True) -> Iterator[None]:
     """Stops `processes` and drops their packets, so that no peer sees a closed connection.
@@ -31,8 +42,7 @@ def lose_hosts(processes: Sequence[ClusterProcess], is_restarted: bool = True) -
     with contextlib.ExitStack() as repairs:
         for process in processes:
             repairs.callback(process.start if is_restarted else process.resume)
-            process.pause()
-        apply_filter_commands(*_build_drop_rules(processes))
+        pause_hosts(processes, _build_drop_rules(processes))
         repairs.callback(apply_filter_commands, "delete table ip lost")
         for process in processes if is_restarted else ():
             repairs.callback(process.kill_process_tree)
