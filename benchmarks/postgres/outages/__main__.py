@@ -178,8 +178,10 @@ class Benchmark:
         return gap_seconds
 
     def _count_promotions(self) -> int:
-        paths = self._cluster.state_directory.glob("data/*/pgdata/pg_wal/*.history")
-        return len({(path.parts[-4].partition("-postgres-")[0], path.name) for path in paths})
+        """A demotion counts too, because its successor may never be elected."""
+        logs = (self._cluster.state_directory / "logs").glob("*-postgres-*")
+        texts = [path.read_bytes() for path in logs]
+        return sum(t.count(b"received promote request") + t.count(b"Demoting self") for t in texts)
 
     async def _measure_overload(self) -> None:
         arguments, start_time = self._arguments, time.monotonic()

@@ -6,7 +6,7 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
-WRITE_BYTES = 4 << 20
+WRITE_BYTES = 1 << 20
 
 
 def _consume_cpu() -> None:
