@@ -56,7 +56,9 @@ def _remove_server(directory: Path, server: str) -> None:
 def _create_server(directory: Path, server: str, version: int) -> None:
     primary_port, *standby_ports = read_ports(directory)[server]
     pgdata = directory / "managed" / f"{server}.0"
-    _run_program(version, "initdb", "-D", pgdata, "-U", "postgres", "-E", "UTF8")
+    _run_program(
+        version, "initdb", "-D", pgdata, "-U", "postgres", "-E", "UTF8", "-A", "trust", "--no-sync"
+    )
     (pgdata / "pg_hba.conf").write_text(_HBA_RULES)
     settings = {name: value for name, value in DEFAULT_PARAMETERS.items() if "." not in name}
     settings |= {"synchronous_standby_names": "*" if standby_ports else ""}
@@ -66,7 +68,9 @@ def _create_server(directory: Path, server: str, version: int) -> None:
     conninfo = f"postgresql://postgres@127.0.0.1:{primary_port}/postgres"
     for index, port in enumerate(standby_ports, 1):
         clone = pgdata.with_suffix(f".{index}")
-        _run_program(version, "pg_basebackup", "-d", conninfo, "-D", clone, "-R", "-c", "fast")
+        _run_program(
+            version, "pg_basebackup", "-d", conninfo, "-D", clone, "-R", "-c", "fast", "--no-sync"
+        )
         _start_instance(version, clone, port)
     execute_statements(conninfo, *_ROLE_SCRIPT.read_text().split(";\n")[:-1])
 

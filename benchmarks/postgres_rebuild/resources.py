@@ -114,7 +114,7 @@ class ProcessAccounting:
 class _MachineSampler:
     def __init__(self, name: str, cores: frozenset[int], roots: list[ClusterProcess]) -> None:
         self._cores, self._roots, self._accounting = cores, roots, ProcessAccounting()
-        members = [root for root in roots if _classify_root(root) == "supervisor"]
+        members = [root for root in roots if _classify_root(root) in ("supervisor", "agent")]
         servers = sorted({root.server for root in members})
         instances = [root for root in members if "-postgres-" in root.name]
         self.machine = Machine(name or "+".join(servers) or "control", servers, len(cores))
