@@ -83,6 +83,7 @@
 - [Measuring a PostgreSQL tenant's load](postgres-load.md)
 - [Patroni, and primaries with an old disk](patroni.md)
 - [Closed starts](closed-starts.md)
+- [Servers without a superuser](managed-servers.md)
 - [A crashed primary contributes its WAL, never unchecked pages](crashed-primary-wal.md)
 - [Reads on a superseded PostgreSQL primary](postgres-reads.md)
 - [The gateway's control plane](gateway-control-plane.md)

@@ -29,6 +29,37 @@ def test_adopted_tenant_is_served_and_released(cluster):
     wait_until(lambda: tenant not in list_databases(cluster, "db-0"), "the database is dropped")
 
 
+def test_deletion_discards_a_prepared_transaction(cluster):
+    tenant, instance = adopt_tenant(cluster), get_primary_instance(cluster, "db-0")
+    instance.external.change_setting("max_prepared_transactions", 2)
+    instance.stop()
+    instance.start()
+    connect_to_tenant(cluster, tenant, password=PASSWORD).close()
+    with connect_to_server(cluster, "db-0", tenant, user=tenant, password=PASSWORD) as connection:
+        connection.execute("BEGIN; DELETE FROM note; PREPARE TRANSACTION 'pending'")
+    cluster.run_json("tenant", "delete", tenant, "--yes")
+    wait_until(
+        lambda: not any(name.startswith(tenant) for name in list_databases(cluster, "db-0")),
+        "the database is dropped",
+    )
+
+
+def test_agent_does_not_run_a_login_trigger(cluster):
+    tenant = adopt_tenant(cluster)
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        connection.execute(
+            "CREATE TABLE logins (name name); GRANT ALL ON logins TO PUBLIC; "
+            "CREATE FUNCTION record_login() RETURNS event_trigger LANGUAGE plpgsql "
+            "AS 'BEGIN INSERT INTO public.logins VALUES (session_user); END'; "
+            "CREATE EVENT TRIGGER on_login ON login EXECUTE FUNCTION record_login()"
+        )
+        for command in (["doctor"], ["move", tenant, "--to=db-1", "--dry-run"]):
+            result = cluster.run_command(*command)
+            assert "has a login event trigger" in " ".join((result.stdout + result.stderr).split())
+        assert fetch_value(connection, "SELECT count(*) FROM logins") == 0
+    cluster.run_json("tenant", "delete", tenant, "--yes")
+
+
 def test_adoption_names_the_missing_grant(cluster):
     name = create_database(cluster, is_administered=False)
     refused = cluster.run_command("tenant", "adopt", "--server=db-0", name)

@@ -108,3 +108,17 @@ def test_old_disk_behind_the_endpoint_serves_no_client(create_cluster):
             assert fetch_value(connection, "SELECT count(*) FROM note") == 0
         wait_until(lambda: moved not in list_databases(cluster, "db-0"), "its old copy is fenced")
         assert cluster.get_tenants()[moved]["server"] == "db-1"
+
+
+def test_stalled_standby_of_the_vendor_does_not_stop_the_ledger(create_cluster):
+    """Its WAL sender is a superuser's, so the agent cannot disconnect it."""
+    with run_managed_cluster(create_cluster, {"db-0": 17}, standby_count=1) as cluster:
+        cluster.run_json("server", "set", "db-0", "--standby-count=0")
+        wait_for_standbys(cluster, "db-0")
+        query = "SELECT generation FROM tenantshift.server"
+        with connect_to_server(cluster, "db-0") as connection:
+            generation = fetch_value(connection, query)
+            cluster.adopted_instances["db-0-postgres-1"].pause()
+            cluster.create_tenants("db-0", count=2, file_count=0)
+            assert fetch_value(connection, "SELECT count(*) FROM pg_stat_replication") == 1
+            assert fetch_value(connection, query) == generation

@@ -5,7 +5,7 @@ import pytest
 from tenantshift.verification.polling import wait_until
 from tests.postgres.managed.tenants import PASSWORD, adopt_tenant, supply_password
 from tests.postgres.support.connections import connect_to_server, connect_to_tenant, fetch_value
-from tests.postgres.support.managed_servers import run_managed_cluster
+from tests.postgres.support.managed_servers import grant_role_administration, run_managed_cluster
 from tests.postgres.support.writers import check_writers
 
 SELF_HOSTED = "own"
@@ -79,6 +79,42 @@ def test_role_setting_that_needs_a_superuser_is_announced(cluster):
     with connect_to_server(cluster, "db-0") as connection:
         connection.execute(f"ALTER ROLE {tenant} SET log_statement = 'ddl'")
     assert_move_is_refused(cluster, tenant, "db-1", "only a superuser can set log_statement")
+
+
+def test_replication_slot_is_announced(cluster):
+    tenant = adopt_tenant(cluster)
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        connection.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
+        dry_run = cluster.run_command("move", tenant, "--to=db-1", "--dry-run")
+        connection.execute("SELECT pg_drop_replication_slot('feed')")
+    assert "slot feed cannot be carried" in " ".join((dry_run.stdout + dry_run.stderr).split())
+
+
+def test_groups_and_a_shared_login_move_with_their_tenants(cluster):
+    first, second = adopt_tenant(cluster), adopt_tenant(cluster)
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute("CREATE ROLE readers; CREATE ROLE analyst LOGIN PASSWORD 'shared'")
+        connection.execute("GRANT readers TO analyst")
+        grant_role_administration(connection, "readers", "analyst")
+    for tenant in (first, second):
+        with connect_to_server(cluster, "db-0", tenant) as connection:
+            connection.execute(f"GRANT CONNECT ON DATABASE {tenant} TO readers")
+            connection.execute("GRANT SELECT ON note TO readers")
+    assert supply_password(cluster, "analyst", password="shared").returncode == 0
+    cluster.run_json("tenant", "roles", first, "--restrict")
+    cluster.run_json("move", first, "--to=db-1")
+
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute("ALTER ROLE analyst PASSWORD 'rotated'")
+    assert supply_password(cluster, "analyst", password="rotated").returncode == 0
+    assert_move_is_refused(cluster, second, "db-1", "role sync")
+    cluster.run_json("role", "sync", "analyst", "--from=db-0")
+    for tenant, server in ((second, "db-1"), (second, SELF_HOSTED), (second, "db-0")):
+        cluster.run_json("move", tenant, f"--to={server}")
+
+    for tenant in (first, second):
+        with connect_to_tenant(cluster, tenant, user="analyst", password="rotated") as connection:
+            assert fetch_value(connection, "SELECT body FROM note") == "first"
 
 
 def test_vendor_session_postpones_the_cutover(cluster):

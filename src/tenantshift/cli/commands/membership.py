@@ -42,7 +42,7 @@ def add_server(
         str | None,
         typer.Option(
             metavar="LIBPQ",
-            help="Manage this existing PostgreSQL server as a superuser. Set PGPASSWORD.",
+            help="Manage this existing PostgreSQL server. Set PGPASSWORD.",
         ),
     ] = None,
 ) -> None:

@@ -29,6 +29,7 @@ from tenantshift.postgres.schema.libraries import check_preloaded_libraries
 from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.schema.tablespaces import read_used_tablespaces
+from tenantshift.postgres.sql.server import LoginTriggerError
 from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.state.pool_modes import PoolModes
 from tenantshift.postgres.transfer.restricted.generated_values import find_outdated_values
@@ -101,6 +102,8 @@ class Preflight:
             return preflight.DatabaseFacts(
                 findings, [], msgspec.msgpack.encode(requirements), cause
             )
+        except LoginTriggerError as error:
+            return preflight.DatabaseFacts([Finding("error", *str(error).split(": ", 1))])
         except SessionLostError:
             check = Fence(self._server, database).check_open()
             return preflight.DatabaseFacts(await _convert_refusal(check))

@@ -47,6 +47,9 @@ UNION ALL SELECT format('event trigger %I cannot be suppressed', evtname), 'drop
 UNION ALL SELECT format('the user mapping of %I on server %I cannot be read', usename, srvname),
         'drop it for the move'
     FROM pg_user_mappings
+UNION ALL SELECT format('replication slot %s cannot be carried', slot_name),
+        'drop it, and subscribe again after the move'
+    FROM pg_replication_slots WHERE database = current_database() AND NOT temporary
 UNION ALL SELECT 'extension plpgsql was dropped or is not public', 'create it again'
     WHERE NOT EXISTS (SELECT FROM pg_language WHERE lanname = 'plpgsql' AND oid < 16384
                           AND has_language_privilege('public', oid, 'USAGE'))

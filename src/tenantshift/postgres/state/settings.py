@@ -16,7 +16,8 @@ class AgentSettings(ProcessSettings, frozen=True, kw_only=True):
 
     server: Annotated[str, Meta(description="name of the server that this agent manages")]
     connection_string: Annotated[
-        str, Meta(description="libpq string for a superuser, with all standbys and no password")
+        str,
+        Meta(description="libpq string for the agent's role, with all standbys and no password"),
     ]
     password_key: Annotated[
         str | None,
