@@ -1,10 +1,12 @@
 """Measures a gateway, the orchestrators and a drain in a region of 1,000 servers on one machine.
 
 Real: the control plane with TLS, the gateways, and `--real-count` PostgreSQL servers with their
-agents. The other servers are simulated, and cordoned. 4,000 databases need 32 GB.
+agents. The other servers are simulated and cordoned, and their routes are written directly into
+the SQLite catalog. 4,000 databases need 32 GB.
 """
 
 import argparse
+import asyncio
 import contextlib
 import functools
 import json
@@ -31,6 +33,13 @@ from benchmarks.scale.servers import ServerProfile
 from benchmarks.scale.testbed import Testbed, post_concurrently, read_region
 from benchmarks.scale.workers import start_workers
 from benchmarks.whole_fleet.topology import split_evenly
+from tenantshift.catalog.keys import PLACEMENTS, TENANT_INDEX
+from tenantshift.catalog.placements import build_index_entry, get_index_key
+from tenantshift.catalog.records import Placement
+from tenantshift.catalog.store import MAX_TRANSACTION_KEYS, Transaction, open_session
+from tenantshift.catalog.stores.remote import RemoteStore
+from tenantshift.concurrency.batching import split_batches
+from tenantshift.launcher.state import StateDirectory
 from tenantshift.protocol.postgres import AGENT_COUNT
 from tenantshift.verification.cluster import LocalCluster, create_cluster_directory
 from tenantshift.verification.guards import summarize_durations
@@ -71,12 +80,28 @@ def create_database(servers: PostgresServers, tenant: Tenant) -> None:
     execute_statements(conninfo, f"SET ROLE {tenant.owner}; {TRAFFIC_TABLE}")
 
 
+async def write_routes(testbed: Testbed) -> None:
+    """Creating the tenants would take 20 times as long. The servers' ledgers stay empty."""
+    processes = StateDirectory(testbed.cluster.state_directory).read_cluster_file().processes
+    (address,) = (process.rpc_address for process in processes if process.role == "catalog")
+    with contextlib.closing(testbed.region.create_network()) as network:
+        session = await open_session(RemoteStore(network, address))
+        for server, names in testbed.tenants_by_server.items():
+            placement = Placement(server=server, epoch=1, last_epoch=1)
+            route = PLACEMENTS.encode(placement)
+            entry = TENANT_INDEX.encode(build_index_entry(placement))
+            for batch in split_batches(names, MAX_TRANSACTION_KEYS // 2):
+                writes = {PLACEMENTS[name].path: route for name in batch}
+                writes |= {get_index_key(server, name).path: entry for name in batch}
+                await session.commit(Transaction(writes=writes))
+
+
 @contextlib.contextmanager
 def simulate_servers(servers: PostgresServers, counts: list[int]) -> Iterator[Testbed]:
     """Each item of `counts` is the number of tenants of one server."""
     cluster, names = servers.cluster, [f"simulated-{index}" for index in range(len(counts))]
     tenants = {
-        name: [f"t{index}-{name}" for index in range(count)]
+        name: [f"{name}-{index:04}" for index in range(count)]
         for name, count in zip(names, counts, strict=True)
     }
     region, profiles = read_region(cluster, REGION), dict.fromkeys(names, ServerProfile())
@@ -87,8 +112,8 @@ def simulate_servers(servers: PostgresServers, counts: list[int]) -> Iterator[Te
         spec = {"driver": "postgres", "replica_count": AGENT_COUNT}
         post_concurrently(testbed.endpoints, "/v1/servers", [{"name": n, **spec} for n in names])
         testbed.wait_until_healthy()
-        testbed.create_tenants()
         cluster.run_json("cordon", *names)
+        asyncio.run(write_routes(testbed))
         yield testbed
 
 
@@ -244,8 +269,10 @@ def main() -> None:
         servers = PostgresServers(cluster)
         with ThreadPoolExecutor(THREAD_COUNT) as executor:
             list(executor.map(functools.partial(create_database, servers), tenants))
-        for name in names:
+        for name in reversed(names):
+            start_time = time.monotonic()
             cluster.run_json("tenant", "adopt", "--server", name)
+        print_figures("adoption of the dense server", seconds=round(time.monotonic() - start_time))
         views = cluster.create_admin_client().list_items("/v1/tenants")
         urls = {view["name"]: view["connection_url"] for view in views}
         print_figures("idle without simulated servers", **measure_idle_cores(cluster))
