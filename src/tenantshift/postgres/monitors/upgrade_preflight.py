@@ -17,10 +17,11 @@ from tenantshift.postgres.schema.confinement import SUBSTITUTE_ROLE, create_subs
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.properties import DatabaseProperties, read_properties
 from tenantshift.postgres.schema.roles import read_database_roles
-from tenantshift.postgres.schema.schema_roles import read_schema_roles
+from tenantshift.postgres.schema.schema_roles import SchemaRole, read_schema_roles
 from tenantshift.postgres.schema.tables import ALL_ROWS
 from tenantshift.postgres.schema.unsupported import find_blockers
 from tenantshift.postgres.sql.quoting import quote_identifier
+from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer.lock_watchdog import open_watched_session
 from tenantshift.postgres.transfer.reader import MAX_INSPECTED_TABLE_COUNT, SourceReader
 from tenantshift.postgres.transfer.trial_restore import (
@@ -56,6 +57,7 @@ class _Upgrade(Struct, frozen=True):
     properties: DatabaseProperties
     schema: SchemaDefinition  # without roles
     footprint: Footprint
+    search_path: str  # that of `plan`, without the owner's schema if that does not exist
 
 
 class _Trial(NamedTuple):
@@ -74,6 +76,16 @@ def _store_bounded(cache: OrderedDict[KeyT, ValueT], key: KeyT, value: ValueT) -
 def _describe_failure(error: Exception) -> Finding:
     problem = f"its comparison with the target's version failed ({error})"
     return Finding("error", problem, "run the command again")
+
+
+async def _omit_missing_schemas(
+    session: SqlSession, search_path: str, roles: list[SchemaRole]
+) -> str:
+    """The default path names the owner, so tenants with different owners would share no trial."""
+    query = "SELECT name FROM unnest(%s::name[]) name EXCEPT SELECT nspname FROM pg_namespace"
+    rows = await session.fetch_rows(query, [role.name for role in roles])
+    missing = {quote_identifier(name) for (name,) in rows}
+    return ",".join(item for item in search_path.split(",") if item not in missing)
 
 
 class UpgradePreflight:
@@ -120,10 +132,11 @@ class UpgradePreflight:
                 (await read_database_roles(server, database)).roles
             )
             plan, sampler = await comparison.plan_upgrade(server, session, settings, target_version)
+            search_path = await _omit_missing_schemas(session, plan.search_path, roles)
             await analysis.check_unchanged()  # Other databases then share the plan's queries.
         text = await self._sample_text(database, properties, plan, sampler)
         footprint = await estimate_trial_footprint(self._driver.usage, database)
-        return _Upgrade(plan, text, properties, schema, footprint)
+        return _Upgrade(plan, text, properties, schema, footprint, search_path)
 
     async def _sample_text(
         self,
@@ -167,7 +180,7 @@ class UpgradePreflight:
 
     async def _try_restore(self, upgrade: _Upgrade) -> dict[str, str | None]:
         """Return the result of `validate_function_bodies`."""
-        server, properties, search_path = self._server, upgrade.properties, upgrade.plan.search_path
+        server, properties, search_path = self._server, upgrade.properties, upgrade.search_path
         key, get_time = (upgrade.schema.fingerprint, search_path), asyncio.get_running_loop().time
         async with self._trial_lock:
             trial = self._trials.get(key)
