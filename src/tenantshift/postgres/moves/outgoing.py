@@ -60,10 +60,12 @@ class OutgoingMove:
         self._context = context
         self._move = move
         self._server = context.exports.server
+        # After a timeout, this client's next call skips a paused agent of the target.
+        self._client = ServerClient(context.exports.network)
         self.access = self._build_access()
         self._feeds = FeedExport(
             self._server,
-            ServerClient(context.exports.network),
+            self._client,
             move,
             lambda: context.names.get_name(move.source_copy),
         )
@@ -130,9 +132,9 @@ class OutgoingMove:
                 await self._prepare_access(source)
         await source.catch_up(report_progress, may_cut_over)
         await self._feeds.prepare_cutover()
-        client = ServerClient(context.exports.network)
         await gather_pair(
-            context.standbys.confirm_cutover(client, move.target), self._prepare_access(source)
+            context.standbys.confirm_cutover(self._client, move.target),
+            self._prepare_access(source),
         )
         self.property_digest = await read_property_digest(self._server, database)
         self._has_failed_check = False
