@@ -146,13 +146,7 @@ def test_tenant_with_many_waiters_for_an_advisory_lock_moves(cluster):
 
 
 @pytest.mark.extended
-@pytest.mark.parametrize(
-    "options",
-    [
-        [END_HOLDERS],
-        pytest.param([], marks=pytest.mark.xfail(reason="session-3", raises=AssertionError)),
-    ],
-)
+@pytest.mark.parametrize("options", [[END_HOLDERS], []])
 def test_tenant_with_a_large_pool_of_lock_waiters_moves(create_cluster, options):
     cluster = create_postgres_cluster(
         create_cluster,
