@@ -1,4 +1,4 @@
-"""Pacing variants that were not chosen. The results are in journal/design/bulk-io.md.
+"""Pacing variants that were not chosen. See journal/design/bulk-io.md and pacing.md.
 
     PYTHONPATH=$PWD/experiments/pacing_variants VARIANT=slow_start python -m benchmarks.rebuild
 
@@ -52,7 +52,29 @@ def set_batch_limit(cost_kib, file_cost_kib):
     writer._SMALL_BATCH_FILE_COST_BYTES = file_cost_kib * 1024
 
 
+def enable_large_batches():
+    from tenantshift.dbserver.workers import pacing
+
+    pacing._LARGE_BATCH_DELAY_SECONDS = 0.0
+
+
+def enable_staging():
+    """The checker's count of copies on disk cannot tell a staged one, which holds no slot."""
+    from msgspec.structs import replace
+
+    from tenantshift.dbserver.jobs import traffic
+    from tenantshift.protocol.drivers import DRIVERS
+    from tenantshift.protocol.types import DriverName
+    from tenantshift.verification.checks import limits
+
+    DRIVERS[DriverName.STANDIN] = replace(DRIVERS[DriverName.STANDIN], can_stage=True)
+    traffic._TRAFFIC_TIMEOUT_SECONDS = 2.0  # An emptied server is otherwise paced for a minute.
+    limits._measure_concurrent_moves = lambda history: ()
+
+
 VARIANTS = {
+    "large_batches": enable_large_batches,
+    "staging": enable_staging,
     "continuous_deletion": enable_continuous_deletion,
     "short_history": enable_short_history,
     "commit_controller": enable_commit_controller,
@@ -62,5 +84,8 @@ VARIANTS = {
     "one_mebibyte": lambda: set_batch_limit(1024, 108),
 }
 
-if {"tenantshift.dbserver", "tenantshift.dbserver.workers"} & set(sys.orig_argv):
+MODULES = {"tenantshift.dbserver", "tenantshift.dbserver.workers"}
+if os.environ.get("VARIANT") == "staging":
+    MODULES |= {"tenantshift.orchestrator", "benchmarks.rebuild"}
+if MODULES & set(sys.orig_argv):
     VARIANTS[os.environ["VARIANT"]]()

@@ -177,3 +177,27 @@ tried: the members have no common directory or process.
 Large batches had a ratio of 7.1 on the shared disk, and small ones 3.2, at the same speed. So small batches stay, for
 servers that allow less than 7 ms. With the bold row's version, `--preset shared-disk --scale 0.25` took 18.3 s at a ratio
 of 3.0, and 0.1.0 took 25.6 s at 1.5. **Neither workload on one machine holds the latency guard.**
+
+## Staging and large batches for the stand-in
+
+The aim was 1.5 times the speed of `b920ad37`, with the latency guard held. Staging made PostgreSQL's rebuild twice as fast, and the stand-in has the same
+protocol, so the guess was that `can_stage` alone would reach it. **It is slower, so it stays off.** `VARIANT=staging` and `VARIANT=large_batches` in `experiments/pacing_variants` repeat the runs.
+
+`rebuild --server-count 5 --tenants-per-server 32 --scale 0.2 --requests-per-second 600 --idle-seconds 10`, without a spare server, on one 32-core machine. Each server had its own cores and file system.
+The versions of each table ran in turn, on three seeds. The base is commit `54be33f3`. In runs marked \*, the CPUs waited over 200 s for the host, in total.
+
+| | Seconds | Files/s into a filling server | Moves per tenant | Worst p99 / idle | Write pause p99, ms |
+|---|---|---|---|---|---|
+| `b920ad37` | 42, 41, 34 | 11,900, 12,800, 13,900 | 1.37, 1.33, 1.32 | 2.5, 2.5, 2.6 | 39, 41, 37 |
+| Staging | 49, 51, 39 | 20,500, 19,700, 24,400 | 1.32, 1.32, 1.31 | 2.1, 2.8, 2.7 | 40, 49, 46 |
+
+| | Seconds | Worst p99 / idle | Write pause p99, ms |
+|---|---|---|---|
+| `b920ad37` | 50, 42, 99\* | 2.5, 2.2, 154\* | 43, 46, 175\* |
+| The base | 44, 46\*, 82\* | 2.3, 3.6\*, 3.8\* | 39, 45\*, 187\* |
+| Always large batches | 40, 53\*, 37\* | 2.9, 3.9\*, 4.0\* | 101, 318\*, 208\* |
+
+- An empty server fills 1.7 times as fast, but the campaign takes 14% to 26% longer. A stand-in's fill lasts about 2 s here, so the inferred cause is the fixed time of each chain's further phases. Real servers have 200 times the files, and were not tried.
+- Without a spare, staging saves no moves in so small a fleet. It also costs the checker its independent count of concurrent copies, which failed the first runs.
+- Large batches gained 9% in the one quiet run, and broke the write pause guard there. So the threshold of 7 ms stays.
+- No version held the latency guard on one machine. A higher minimum level can only raise that ratio, so the constants stay too. It was not measured.

@@ -27,6 +27,8 @@ DRIVERS = {
         agent_count=None,
         has_named_databases=False,
         has_gateways=False,
+        # Staging fills an empty server 1.7 times as fast, but made a small fleet's rebuild slower.
+        # It may suit servers with millions of files. See journal/design/pacing.md.
         can_stage=False,
         is_erased_by_every_conversion=True,
         repairs_tenants_after_rollback=False,
