@@ -52,6 +52,21 @@ INSERT INTO item DEFAULT VALUES;
 -- during move
 INSERT INTO item DEFAULT VALUES;
 """
+# `depot` is both read by a function and indexed with one.
+LOOKUPS = """
+-- setup
+CREATE TABLE zone (id int PRIMARY KEY, name text);
+CREATE FUNCTION get_zone(int) RETURNS text IMMUTABLE LANGUAGE sql
+AS 'SELECT name FROM public.zone WHERE id = $1';
+CREATE TABLE parcel (id int PRIMARY KEY, zone_id int);
+CREATE TABLE depot (id int PRIMARY KEY, zone_id int);
+CREATE INDEX ON parcel (get_zone(zone_id)); CREATE INDEX ON depot (get_zone(zone_id));
+CREATE FUNCTION is_depot(int) RETURNS bool STABLE RETURN $1 IN (SELECT id FROM depot);
+CREATE TABLE route (id int PRIMARY KEY, depot_id int CHECK (is_depot(depot_id)));
+-- check
+SET enable_seqscan = off; SELECT id FROM parcel WHERE get_zone(zone_id) = 'south'
+SET enable_seqscan = off; SELECT id FROM depot WHERE get_zone(zone_id) = 'south'
+"""
 WRITING_CHECK = """
 -- setup
 CREATE TABLE audit (id int);
@@ -110,6 +125,18 @@ def test_last_round_runs_no_action_and_no_trigger(servers, versions, name):
     pair = RestrictedPair(servers, parse_case(FOREIGN_KEYS))
     with pair.pause_before_freeze("stream") as operation_id:
         pair.write_to_both(LAST_CHANGES[name])
+    move = pair.finish_move(operation_id)
+    assert move["phase"] == "succeeded", move["error"]
+    pair.assert_equal_on_source_version(versions)
+
+
+def test_index_sees_the_rows_of_its_own_round(servers, versions):
+    pair = RestrictedPair(servers, parse_case(LOOKUPS))
+    with pair.pause_before_freeze("stream") as operation_id:
+        pair.write_to_both(
+            "INSERT INTO zone VALUES (2, 'south'); INSERT INTO parcel VALUES (2, 2);"
+            "INSERT INTO depot VALUES (2, 2); INSERT INTO route VALUES (2, 2)"
+        )
     move = pair.finish_move(operation_id)
     assert move["phase"] == "succeeded", move["error"]
     pair.assert_equal_on_source_version(versions)

@@ -24,6 +24,7 @@ from tenantshift.postgres.transfer.restricted.table_facts import (
     read_shared_suspensions,
     read_table_facts,
 )
+from tenantshift.postgres.transfer.restricted.write_order import WriteOrder
 from tenantshift.postgres.transfer.writer import add_quotes, format_source
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
@@ -35,7 +36,6 @@ FROM pg_catalog.pg_class WHERE relkind = 'r' AND relpersistence <> 't'
 """
 """Counts the session's writes to tables and system catalogs. Compare it within one transaction."""
 _RESET_PATH = "SELECT pg_catalog.set_config('search_path', 'pg_catalog', true)"
-_INTEGRITY_SQLSTATE_CLASS = "23"
 # Each pair of tables that store rows, and the condition under which a row `t` refers to a row `p`.
 _REFERENCES_QUERY = """
 SELECT parent.oid::regclass::text, child.oid::regclass::text, (
@@ -79,6 +79,7 @@ class PendingRound:
         self.planning_path = f"pg_catalog, {self._settings['search_path']}"
         """The planner inlines the functions of a table's indexes, whose bodies can need it."""
         self._tables: dict[str, PendingRows] = {}
+        self._order = WriteOrder(session)
         self._shared_suspensions: list[Suspension] | None = None
 
     def get_source(self, table: SqlTable) -> str:
@@ -113,58 +114,65 @@ class PendingRound:
         if pending and (statements := pending.build_reset()):
             await self._session.execute(*statements)
 
-    async def apply_changes(self) -> None:
-        if not (changes := self._list_changes()):
-            return
+    async def apply_changes(self) -> list[str]:
+        """Return the tables whose computed indexes must now be rebuilt."""
+        if not self._list_changes():
+            return []
         if self._shared_suspensions is None:
             self._shared_suspensions = await read_shared_suspensions(self._session)
+        groups, names = await self._order.order_writes(self._list_changes())
         try:
-            await self._run_methods(changes, [WriteMethod.MERGE])
+            await self._run_writes([(group, WriteMethod.MERGE) for group in groups])
         except (SqlError, _StrayWriteError) as error:
-            if (
-                isinstance(error, SqlError)
-                and (error.sqlstate or "")[:2] != _INTEGRITY_SQLSTATE_CLASS
-            ):
-                raise
+            if isinstance(error, SqlError) and not (error.sqlstate or "").startswith("23"):
+                raise  # Only a violated constraint can depend on the method.
             logger.info("round_replaces_referencing_rows", error=str(error))
             await self._session.execute("ROLLBACK")
             await self._add_referencing_rows()
-            await self._run_methods(self._list_changes(), [WriteMethod.DELETE, WriteMethod.INSERT])
+            groups, names = await self._order.order_writes(self._list_changes())
+            insertions = ((group, WriteMethod.INSERT) for group in groups)
+            await self._run_writes([(self._list_changes(), WriteMethod.DELETE), *insertions])
+        return names
 
     def _list_changes(self) -> list[PendingRows]:
         return [pending for pending in self._tables.values() if pending.has_changes]
 
-    async def _run_methods(
-        self, changes: list[PendingRows], methods: Sequence[WriteMethod]
-    ) -> None:
+    async def _run_writes(self, writes: Sequence[tuple[list[PendingRows], WriteMethod]]) -> None:
+        changes = self._list_changes()
         own_suspensions = (item for pending in changes for item in pending.facts.suspensions)
         suspensions = dict.fromkeys([*(self._shared_suspensions or ()), *own_suspensions])
-        # The planner cannot estimate the pairs, and a nested loop over them would be quadratic.
-        planning = {"search_path": self.planning_path, "enable_nestloop": "off"}
         statements = ["BEGIN", *(suspension.statement for suspension in suspensions)]
-        for method in methods:
-            rows = await fetch_fields(
-                self._session,
-                *statements,
-                "SET CONSTRAINTS ALL IMMEDIATE",
-                format_copy_out(WRITE_COUNT_QUERY),
-                build_setting_statement(planning, is_local=True),
-                format_copy_out(build_round_query(changes, method, self._settings)),
-                format_copy_out(WRITE_COUNT_QUERY),
-            )
-            statements, (before, *values, after) = [], (value for (value,) in rows)
-            row_count, different_names = parse_round_result(changes, values)
-            check_write_counts(before, after, row_count)
-            for name in different_names:
-                raise RefusedError(
-                    f"{name} differs on the target, which computes its generated columns again",
-                    cause=FailureCause.TENANT,
-                )
+        for group, method in writes:
+            await self._write_tables(statements, group, method)
+            statements = []
         await self._session.execute(
             *(suspension.reverse_statement for suspension in suspensions),
             *(statement for pending in changes for statement in pending.build_reset()),
             "COMMIT",
         )
+
+    async def _write_tables(
+        self, preparation: list[str], changes: list[PendingRows], method: WriteMethod
+    ) -> None:
+        # The planner cannot estimate the pairs, and a nested loop over them would be quadratic.
+        planning = {"search_path": self.planning_path, "enable_nestloop": "off"}
+        rows = await fetch_fields(
+            self._session,
+            *preparation,
+            "SET CONSTRAINTS ALL IMMEDIATE",
+            format_copy_out(WRITE_COUNT_QUERY),
+            build_setting_statement(planning, is_local=True),
+            format_copy_out(build_round_query(changes, method, self._settings)),
+            format_copy_out(WRITE_COUNT_QUERY),
+        )
+        before, *values, after = (value for (value,) in rows)
+        row_count, different_names = parse_round_result(changes, values)
+        check_write_counts(before, after, row_count)
+        for name in different_names:
+            raise RefusedError(
+                f"{name} differs on the target, which computes its generated columns again",
+                cause=FailureCause.TENANT,
+            )
 
     async def _add_referencing_rows(self) -> None:
         """Have each row that refers to a deleted one deleted and inserted too.

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from tenantshift.postgres.schema.code_graph import Node
 from tenantshift.postgres.sql.session import SqlSession
 
 _QUOTED_NAME = """concat('"', replace(attname::text, '"', '""'), '"')"""
@@ -41,8 +42,17 @@ UNION ALL SELECT format('ALTER DOMAIN %s DROP CONSTRAINT %I', contypid::regtype,
 """
 # A foreign key's action runs the triggers and rules of its table, even if it finds no row.
 _FACTS_QUERY = f"""
-WITH own(oid) AS (
+WITH RECURSIVE own(oid) AS (
     SELECT %s::regclass::oid UNION SELECT relid FROM pg_partition_tree(%s::regclass)),
+family(oid) AS (
+    TABLE own UNION SELECT inhparent FROM family JOIN pg_inherits ON inhrelid = oid),
+expressions(classid, objid) AS (
+    SELECT 'pg_class'::regclass::oid, oid FROM family
+    UNION ALL SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid IN (TABLE own)
+    UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid IN (TABLE own)
+    UNION ALL SELECT d.tableoid, d.oid FROM pg_attrdef d
+    JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+    WHERE adrelid IN (TABLE own) AND attgenerated <> ''),
 actions AS (
     SELECT conrelid FROM pg_constraint
     WHERE confrelid IN (TABLE own) AND (confdeltype, confupdtype) <> ('a', 'a')),
@@ -68,7 +78,13 @@ SELECT EXISTS (TABLE actions) OR EXISTS (
     ARRAY(SELECT {_QUOTED_NAME} FROM pg_attribute
           WHERE attrelid IN (TABLE own) AND attidentity = 'a'),
     ARRAY(SELECT ARRAY[concat(statement, ' ', suspended), concat(statement, ' ', original)]
-          FROM suspensions)
+          FROM suspensions),
+    ARRAY(TABLE family), ARRAY(SELECT confrelid FROM pg_constraint WHERE conrelid IN (TABLE own)),
+    ARRAY(SELECT DISTINCT ARRAY[refclassid::regclass::text, refobjid::text]
+          FROM expressions JOIN pg_depend USING (classid, objid)
+          WHERE refobjid >= 16384 AND CASE refclassid
+              WHEN 'pg_type'::regclass THEN refobjid IN (SELECT contypid FROM pg_constraint)
+              ELSE refclassid = ANY('{{pg_proc, pg_operator}}'::regclass[]) END)
 """
 
 
@@ -85,13 +101,23 @@ class TableFacts(NamedTuple):
     generated_names: list[str]
     identity_names: list[str]  # GENERATED ALWAYS, which no UPDATE can set
     suspensions: list[Suspension]
+    oids: set[int]  # with those of its parents and partitions
+    referenced_oids: set[int]
+    code_nodes: list[Node]  # that a write evaluates
 
 
 async def read_table_facts(session: SqlSession, name: str) -> TableFacts:
-    ((needs_updates, generated, identity, pairs),) = await session.fetch_rows(
-        _FACTS_QUERY, name, name
+    (row,) = await session.fetch_rows(_FACTS_QUERY, name, name)
+    needs_updates, generated_names, identity_names, pairs, oids, referenced_oids, nodes = row
+    return TableFacts(
+        needs_updates,
+        generated_names,
+        identity_names,
+        [Suspension(*pair) for pair in pairs],
+        set(oids),
+        set(referenced_oids),
+        [(catalog, int(oid)) for catalog, oid in nodes],
     )
-    return TableFacts(needs_updates, generated, identity, [Suspension(*pair) for pair in pairs])
 
 
 async def read_load_suspensions(session: SqlSession) -> list[Suspension]:

@@ -217,7 +217,7 @@ class RestrictedWriter(TargetWriter):
     async def finish_round(self, build_sessions: Sequence[SqlSession]) -> None:
         restore, self._restore = self._restore, None
         if restore is None:
-            await self._round.apply_changes()
+            self._maintenance.reindexed_names.update(await self._round.apply_changes())
             await self._maintenance.run_tasks()
             return
         before = await self._count_stored_writes()
