@@ -137,9 +137,9 @@ class _FeatureWriter:
 class DifferentialFleet:
     """`cluster` runs `build_fleet`."""
 
-    def __init__(self, cluster, source_version):
+    def __init__(self, cluster, source_version, servers=None):
         self._cluster = cluster
-        self._servers = PostgresServers(cluster)
+        self._servers = servers or PostgresServers(cluster)
         self._source_version = source_version
         self._marker_directory = cluster.directory / "markers"
         self._marker_directory.mkdir()

@@ -1,0 +1,73 @@
+"""Without a superuser, a moved tenant also behaves like one that never moved."""
+
+import random
+import re
+
+import pytest
+
+from tests.postgres.differential import features
+from tests.postgres.differential.comparison import REFERENCE, SOURCE, TARGET, DifferentialFleet
+from tests.postgres.differential.database import open_connection
+from tests.postgres.differential.features import PASSWORD
+from tests.postgres.differential.scenario import FIRST_DISTURBED_SEED
+from tests.postgres.differential.tables import generate_table
+from tests.postgres.managed.tenants import supply_password
+from tests.postgres.objects.restricted_servers import grant_administration, run_restricted_servers
+from tests.postgres.support.connections import create_slow_request_client
+
+_LOGINS_QUERY = "SELECT rolname FROM pg_roles WHERE starts_with(rolname, %s) AND rolcanlogin"
+EXPECTED_REFUSAL = re.compile("the agent is no superuser")
+# The others always have an object that only a superuser can copy.
+GENERATORS = (
+    features.generate_citext,
+    features.generate_foreign_keys,
+    features.generate_hstore_trigger,
+    features.generate_large_objects,
+    features.generate_lookup_index,
+    features.generate_partitions,
+    features.generate_privilege_detector,
+    features.generate_setting_dependent_values,
+    features.generate_tenant_casts,
+)
+
+
+class RestrictedFleet(DifferentialFleet):
+    def __init__(self, servers, source_version):
+        super().__init__(servers.cluster, source_version, servers)
+        self.announced_refusal = None
+
+    def _adopt_tenant(self, scenario, tenant):
+        name = scenario.tenant
+        grant_administration(self._servers, f"{name}_")
+        with open_connection(self._servers.get_conninfo(SOURCE)) as connection:
+            logins = connection.execute(_LOGINS_QUERY, [f"{name}_"]).fetchall()
+        for (role,) in logins:
+            assert supply_password(self._cluster, role, SOURCE, PASSWORD).returncode == 0
+        super()._adopt_tenant(scenario, tenant)
+        for kind in ("types", "owner"):
+            self._cluster.run_json("tenant", "accept-difference", name, f"{kind}:*")
+        spec = {"kind": "move", "tenant": name, "target": TARGET}
+        plan = create_slow_request_client(self._cluster).send_request("POST", "/v1/preview", spec)
+        self.announced_refusal = plan.get("blocked_reason")
+
+
+@pytest.fixture(scope="module", params=[(17, 17), (16, 18)], ids=["17-17", "16-18"])
+def fleet(request, create_shared_cluster):
+    versions = dict(zip((SOURCE, TARGET), request.param, strict=True))
+    versions[REFERENCE] = versions[SOURCE]
+    gateway = {"default_pool_mode": "transaction"}
+    with run_restricted_servers(create_shared_cluster, versions, gateway=gateway) as servers:
+        yield RestrictedFleet(servers, versions[SOURCE])
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize(
+    "seed", [*range(16), *range(FIRST_DISTURBED_SEED, FIRST_DISTURBED_SEED + 4)]
+)
+def test_moved_tenant_behaves_like_reference(fleet, seed):
+    generators = [generate_table, generate_table, *random.Random(seed).sample(GENERATORS, 3)]
+    result = fleet.check_seed(seed, generators)
+    assert result.differences == []
+    assert result.is_moved or EXPECTED_REFUSAL.search(fleet.announced_refusal or ""), (
+        result.refusals
+    )
