@@ -17,7 +17,7 @@ CREATE TABLE unchanged (id serial PRIMARY KEY, name text);
 INSERT INTO unchanged (name) SELECT md5(i::text) FROM generate_series(1, 3000) i;
 CREATE TABLE updated (LIKE unchanged INCLUDING INDEXES);
 INSERT INTO updated TABLE unchanged;
-CREATE TABLE late (LIKE unchanged INCLUDING INDEXES);
+CREATE UNLOGGED TABLE late (LIKE unchanged INCLUDING INDEXES);
 INSERT INTO late TABLE unchanged;
 CREATE TABLE shortened AS TABLE unchanged;
 CREATE TABLE truncated AS TABLE unchanged;

@@ -20,8 +20,12 @@ def measure_start_times(limit, requests):
             async with gate.admit_work():
                 start_time = loop.time()
                 await asyncio.sleep(seconds)
+        elif kind in ("catch-up", "measurement"):
+            await gate.yield_to_cutovers(copy if kind == "catch-up" else None)
+            start_time = loop.time()
         elif kind == "cutover":
             await gate.begin_cutover(copy)
+            await gate.yield_to_cutovers(copy)
             start_time = loop.time()
             await asyncio.sleep(seconds)
             gate.end_cutover(copy)
@@ -69,4 +73,21 @@ def test_start_times_of_work(limit, work_seconds, expected_start_times):
     ids=["waits for work", "two at a time", "stalled work", "stalled cutovers", "cancellation"],
 )
 def test_cutover_excludes_other_work(requests, expected_start_times):
+    assert measure_start_times(math.inf, requests) == expected_start_times
+
+
+@pytest.mark.parametrize(
+    ("requests", "expected_start_times"),
+    [
+        ([("catch-up", 0, 0), ("catch-up", 0, 0), ("measurement", 0, 0)], [0, 0, 0]),
+        (
+            [("cutover", 0, 0.3), ("measurement", 0.05, 0), *[("catch-up", 0.1, 0)] * 2],
+            [0, 0.3, 0.1, 0.3],
+        ),
+        ([("cutover", 0, 0.3), ("cutover", 0.2, 0.3), ("measurement", 0.1, 0)], [0, 0.2, 0.5]),
+        ([("cutover", 0, 3600), ("cutover", 0.9, 3600), ("measurement", 0.1, 0)], [0, 0.9, 1.1]),
+    ],
+    ids=["no cutover", "one catch-up continues", "overlapping cutovers", "stalled cutovers"],
+)
+def test_statements_yield_to_cutovers(requests, expected_start_times):
     assert measure_start_times(math.inf, requests) == expected_start_times

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 
 from msgspec import Struct
 
@@ -23,7 +24,7 @@ from tenantshift.postgres.schema.roles import (
     refuse_other_public_grants,
 )
 from tenantshift.postgres.sql.server import PostgresServer
-from tenantshift.postgres.sql.session import SqlBusyError
+from tenantshift.postgres.sql.session import SqlBusyError, SqlSession
 from tenantshift.postgres.state.names import DatabaseNames
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.errors import RefusedError, StaleEpochError, UnavailableError
@@ -76,12 +77,18 @@ class AccessExport:
         self._sent: TenantAccess | None = None
         self._is_confirmed = False  # The target has stored `_sent`.
 
-    async def prepare_cutover(self, gateways: list[GatewayAddress], schema_version: int) -> None:
+    async def prepare_cutover(
+        self,
+        gateways: list[GatewayAddress],
+        schema_version: int,
+        share_results: Callable[[SqlSession], None],
+    ) -> None:
         """Call this once the schema is copied, because later code fails the freeze."""
         assert self._sent is not None
         server, database, self._gateways = self._server, self._entry.name, gateways
         if self._analyzed_version != schema_version:
             with contextlib.closing(await server.open_session(database)) as session:
+                share_results(session)
                 self._indirect_access = await find_indirect_access(
                     server, session, database, self._sent.roles
                 )

@@ -3,6 +3,7 @@
 from typing import Protocol
 
 from tenantshift.handoff.driver import ProgressCallback
+from tenantshift.postgres.sql.session import SqlSession
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.protocol.commands import FreezePoint
 
@@ -16,6 +17,9 @@ class CopySource(Protocol):
     @property
     def schema_version(self) -> int:
         """The number of schema changes that `catch_up` has followed. `freeze` follows none."""
+
+    def share_results(self, session: SqlSession) -> None:
+        """Give a session on the source's database the cached results for the copied schema."""
 
     async def stage(self, report_progress: ProgressCallback) -> None:
         """Return once the target has a complete and verified copy, and all that resumes it."""

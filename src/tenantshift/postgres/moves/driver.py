@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any
 
 from tenantshift.handoff import records
@@ -26,6 +27,7 @@ from tenantshift.postgres.moves.incoming import IncomingContext, IncomingMove
 from tenantshift.postgres.moves.outgoing import OutgoingContext, OutgoingMove
 from tenantshift.postgres.moves.property_guard import build_property_check, build_statement_wait
 from tenantshift.postgres.moves.unknown_handoffs import UnknownHandoffs
+from tenantshift.postgres.sql.deferral import defer_statements
 from tenantshift.postgres.sql.hosts import PrimaryHost
 from tenantshift.postgres.sql.plpgsql import install_plpgsql
 from tenantshift.postgres.sql.session import (
@@ -187,7 +189,8 @@ class PostgresDriver:
     async def refresh_usage(self) -> None:
         """A server whose files cannot be counted serves its tenants, but accepts no import."""
         try:
-            await self.usage.refresh()
+            with defer_statements(self._export_gate.yield_to_cutovers):
+                await self.usage.refresh()
         except SqlBusyError:
             raise
         except SqlError as error:
@@ -225,6 +228,8 @@ class PostgresDriver:
         return self.committer.lock.locked() and bool(self._rename and self._rename.copy == copy)
 
     async def commit(self, record: records.Record) -> None:
+        if isinstance(record, records.ExportStarted):  # A handoff would wait for its commit.
+            await self._export_gate.yield_to_cutovers()
         if isinstance(record, records.CopyFenced):
             await self._close_superseded_copy(record)
         if isinstance(record, records.HandoffCommitted):
@@ -454,12 +459,14 @@ class PostgresDriver:
     async def copy_until_caught_up(
         self, move: MoveParameters, report_progress: ProgressCallback
     ) -> None:
-        outgoing = await self._provide_outgoing_move(move)
-        await outgoing.copy_until_caught_up(report_progress)
+        with defer_statements(partial(self._export_gate.yield_to_cutovers, move.target_copy)):
+            outgoing = await self._provide_outgoing_move(move)
+            await outgoing.copy_until_caught_up(report_progress)
 
     async def stage_copy(self, move: MoveParameters, report_progress: ProgressCallback) -> None:
-        outgoing = await self._provide_outgoing_move(move)
-        await outgoing.stage_copy(report_progress)
+        with defer_statements(partial(self._export_gate.yield_to_cutovers, move.target_copy)):
+            outgoing = await self._provide_outgoing_move(move)
+            await outgoing.stage_copy(report_progress)
 
     async def _provide_outgoing_move(self, move: MoveParameters) -> OutgoingMove:
         if move.target_copy in self._freezes.revoked_imports:

@@ -143,7 +143,7 @@ class OutgoingMove:
 
     async def _prepare_access(self, source: CopySource) -> None:
         gateways = await self._context.exports.gateways.prepare_cutover(self._move)
-        await self.access.prepare_cutover(gateways, source.schema_version)
+        await self.access.prepare_cutover(gateways, source.schema_version, source.share_results)
 
     async def freeze(self) -> FreezePoint:
         """The result contains the transfer's own point, whose `lsn` restarts in each transfer."""

@@ -34,6 +34,7 @@ from tenantshift.postgres.schema.stamp import (
     read_schema_stamp,
 )
 from tenantshift.postgres.schema.tables import SqlTable, read_tables
+from tenantshift.postgres.schema.unsupported import refuse_unsupported_schema
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SqlSession
 
@@ -196,6 +197,10 @@ class SchemaAnalysis:
                 required_features=await read_required_features(session),
                 new_role_names=dict(zip(dump.role_names, names, strict=True)),
             )
+        if not self._is_proven:  # A restore would run what these checks refuse.
+            session.schema_results = None
+            await refuse_unsupported_schema(session)
+            self.attach_session(session)
         database, encoding = session.info.dbname, properties.client_encoding
         script = await dump_schema(self._server, database, snapshot, encoding, *dump_options)
         inventory = await self.read_inventory()

@@ -248,6 +248,10 @@ async def refuse_unsupported_objects(server: PostgresServer, session: SqlSession
     refuse_blockers(await find_blockers(server, session))
 
 
+async def refuse_unsupported_schema(session: SqlSession) -> None:
+    refuse_blockers([Blocker(*row) for row in await fetch_rare_rows(session, _OWN_OBJECTS_QUERY)])
+
+
 async def refuse_shared_objects(server: PostgresServer, database: str) -> None:
     """Look only for the objects that the schema stamp does not cover."""
     rows = await server.fetch_rows(_SHARED_OBJECTS_QUERY.format(quote_literal(database)))

@@ -19,6 +19,7 @@ import psycopg
 from psycopg import pq
 
 from tenantshift.postgres.sql.catalog_text import escape_invalid_text
+from tenantshift.postgres.sql.deferral import wait_for_deferral
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.runtime.libpq import (
     Connection,
@@ -137,7 +138,7 @@ class SqlSession:
         """`PostgresServer.fetch_rows` of the server that has opened this session."""
         self.lock_holders = ""
         """Describes the transactions that the latest statement was seen to wait for."""
-        self.is_preemptive = False
+        self.is_preemptive = self._is_deferrable = False
         self.schema_results: MutableMapping[Hashable, Any] | None = None
         """The cache of `share_result`."""
         self.cleanup = contextlib.ExitStack()
@@ -165,6 +166,7 @@ class SqlSession:
         if parameters.get("replication") == "database":  # It has no extended query protocol.
             connection.cursor_factory = psycopg.AsyncClientCursor
         session = cls(connection)
+        session._is_deferrable = is_strict
         try:
             # An older server would reject it as a start-up option. A physical walsender has no SQL.
             if session.major_version >= 17 and parameters.get("replication") != "true":
@@ -232,11 +234,16 @@ class SqlSession:
             if self._is_aborted:
                 self.close()
 
+    async def _wait_for_deferral(self) -> None:
+        if self._is_deferrable:
+            await wait_for_deferral()
+
     def _encode_statements(self, statements: Sequence[str]) -> bytes:
         return ";\n".join(statements).encode(self.info.encoding, "surrogateescape")
 
     async def execute(self, *statements: str) -> None:
         """Run `statements` in one round trip, and in one transaction unless they control it."""
+        await self._wait_for_deferral()
         with self._run_operation(), self.watch_statement(self):
             await self._connection.execute(self._encode_statements(statements), prepare=False)
 
@@ -274,6 +281,7 @@ class SqlSession:
         ]
 
     async def fetch_rows(self, query: str, *parameters: object) -> list[tuple[Any, ...]]:
+        await self._wait_for_deferral()
         with self._run_operation(), self.watch_statement(self):
             cursor = await self._connection.execute(query, parameters or None)
             return await cursor.fetchall()
@@ -325,6 +333,7 @@ class SqlSession:
 
     async def send_statements(self, *statements: str) -> None:
         """Start `statements`. Call `run_next_statement` for each of them, and once more."""
+        await self._wait_for_deferral()
         with self._run_operation():
             await send_query(self._connection, self._encode_statements(statements))
 

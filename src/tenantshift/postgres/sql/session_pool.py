@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable
 
+from tenantshift.postgres.sql.deferral import wait_for_deferral
 from tenantshift.postgres.sql.session import ConnectionFailedError, SqlSession
 
 MAX_IDLE_SESSIONS = 5
@@ -42,6 +43,7 @@ class SessionPool:
 
     @contextlib.asynccontextmanager
     async def borrow_session(self, may_wait: bool) -> AsyncIterator[SqlSession]:
+        await wait_for_deferral()
         session = None if self._queue.locked() else await self._try_acquire()
         if session is None:
             if not may_wait:

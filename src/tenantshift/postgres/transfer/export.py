@@ -56,6 +56,8 @@ from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY
 from tenantshift.protocol.types import Footprint, MoveParameters, Strategy
 
 WATCHDOG_INTERVAL_SECONDS = 0.5
+SHORT_SLOT_WAIT_SECONDS = 0.1
+"""For the catch-up of a small copy. Its slot only spares the write pause a scan of all rows."""
 MAX_SLOT_WAIT_SECONDS = 8.0
 SLOT_WAIT_BYTES_PER_SECOND = 100 << 20
 """A large tenant waits longer for its slot, because it costs more to begin without one."""
@@ -135,6 +137,9 @@ class Export:
     @property
     def schema_version(self) -> int:
         return self._rounds.schema_version
+
+    def share_results(self, session: SqlSession) -> None:
+        self._schema.share_results(session)
 
     async def stage(self, report_progress: ProgressCallback) -> None:
         self._report_progress = report_progress
@@ -231,12 +236,12 @@ class Export:
             self._is_waiting = False
         await provide_owner_rights(server, database)
         self._properties = properties = await read_properties(server, database)
-        is_scanned = self._move.is_stage_only or (
-            status.state is not ImportState.NEW and footprint.size_bytes <= MAX_SCANNED_BYTES
-        )
+        is_short = status.state is not ImportState.NEW and footprint.size_bytes <= MAX_SCANNED_BYTES
+        is_scanned = self._move.is_stage_only or (is_short and not self._has_clients())
         starts = []
         if self._move.strategy is Strategy.STREAM and not is_scanned:
-            starts.append(self._start_stream(self._choose_slot_timeout(footprint.size_bytes)))
+            seconds = self._choose_slot_timeout(footprint.size_bytes)
+            starts.append(self._start_stream(SHORT_SLOT_WAIT_SECONDS if is_short else seconds))
         (self._session, self._schema_session), _ = await gather_pair(
             gather_all([self._open_session(), self._open_session()]), gather_all(starts)
         )
@@ -319,8 +324,8 @@ class Export:
         return min(seconds, MAX_SLOT_WAIT_SECONDS)
 
     async def _prepare_cutover(self, suspends_work: bool) -> None:
-        """Both servers suspend their other moves, unless the tenant has no traffic to pause."""
-        if suspends_work and self._request_rate >= MIN_TENANT_RATE:
+        """Both servers suspend their other moves, unless the tenant has no clients to pause."""
+        if suspends_work and self._has_clients():
             self._is_waiting = True
             await self._gate.begin_cutover(self._move.target_copy)
             self._is_waiting = False
@@ -328,6 +333,10 @@ class Export:
             await self._sender.verify_results()
             self._gate.renew_cutover(self._move.target_copy)
         await self._catch_up.shorten_rounds()
+
+    def _has_clients(self) -> bool:
+        gateways = self._context.gateways.list_serving_gateways(self._move.source_copy)
+        return self._request_rate >= MIN_TENANT_RATE or bool(gateways)
 
     def _list_own_pids(self) -> list[int]:
         return [session.pid for session in self._sessions]

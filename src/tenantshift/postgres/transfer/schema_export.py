@@ -83,6 +83,11 @@ class SchemaExport:
         assert self._analysis is not None
         return self._analysis.stamp_key
 
+    def share_results(self, session: SqlSession) -> None:
+        """Have `session` use the cache of the last accepted schema."""
+        assert self._analysis is not None
+        self._analysis.attach_session(session)
+
     async def is_staged(self) -> bool:
         """Return whether the target has had this schema since a transfer of this generation."""
         return (await self._analyzing).stamp_key == self._staged_key

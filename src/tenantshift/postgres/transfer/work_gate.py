@@ -35,6 +35,8 @@ class WorkGate:
         self._expiry_times: dict[object, float] = {}  # of the running work
         self._cutover_expiry_times: dict[CopyId, float] = {}
         self._work_resumes_at = 0.0
+        self._favored_copy: CopyId | None = None
+        self._is_cutover_ended = asyncio.Event()  # replaced after each cutover
         self._waiting_cutover_count = 0
 
     @property
@@ -90,13 +92,34 @@ class WorkGate:
             self._waiting_cutover_count -= 1
             self._notify_waiters()
 
+    async def yield_to_cutovers(self, copy: CopyId | None = None) -> None:
+        """Wait for the running cutovers, for at most `MAX_CUTOVER_SECONDS`.
+
+        A `copy` does not wait during its own cutover. Neither does the first other one, which uses
+        a core that the cutovers leave idle.
+        """
+        deadline = self._get_time() + MAX_CUTOVER_SECONDS
+        while copy not in self._cutover_expiry_times:
+            times = (min(time, deadline) for time in self._cutover_expiry_times.values())
+            if not (delays := self._list_remaining_seconds(times)):
+                return
+            self._favored_copy = self._favored_copy or copy
+            if copy and copy == self._favored_copy:
+                return
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._is_cutover_ended.wait(), max(delays))
+
     def renew_cutover(self, copy: CopyId) -> None:
         """Start the `MAX_CUTOVER_SECONDS` of `copy` again, without waiting."""
         now, times = self._get_time(), self._cutover_expiry_times
         self._cutover_expiry_times = {other: time for other, time in times.items() if time > now}
+        if copy == self._favored_copy or not self._cutover_expiry_times:
+            self._favored_copy = None
         self._cutover_expiry_times[copy] = now + MAX_CUTOVER_SECONDS
 
     def end_cutover(self, copy: CopyId) -> None:
         if self._cutover_expiry_times.pop(copy, None) is not None:
             self._work_resumes_at = self._get_time() + RECONNECTION_SECONDS
+            self._is_cutover_ended.set()
+            self._is_cutover_ended = asyncio.Event()
             self._notify_waiters()
