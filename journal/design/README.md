@@ -38,6 +38,8 @@
 - [The balance planner](planner.md)
 - [Campaigns: one drain is the previous server's refill](campaigns.md)
 - [Chains: stage on an empty server, then cut over](chains.md)
+- [Forecasts from measured rates](forecasts.md)
+- [A limit on the moves of one agent host](host-limit.md)
 
 ## Stand-in server
 

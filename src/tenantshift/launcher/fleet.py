@@ -82,6 +82,13 @@ class MovesConfig(Section, frozen=True, kw_only=True):
         Annotated[int, Meta(ge=1, le=1_000)],
         describe_key("The most staged moves that catch up and cut over on one server at once."),
     ] = 8
+    max_moves_per_host: Annotated[
+        Annotated[int, Meta(ge=1, le=100_000)] | None,
+        describe_key(
+            "The most moves of the PostgreSQL servers whose leading agents share a host. "
+            "Default: 4 for each of its cores, and at least 16."
+        ),
+    ] = None
     pacing: Annotated[
         bool, describe_key("Stand-in servers slow copies and deletions to protect live latency.")
     ] = True

@@ -60,6 +60,7 @@ def _build_orchestrator(layout: Layout, identity: ProcessIdentity) -> ProcessSpe
         blocked_cutover_deadline_seconds=fleet.moves.blocked_cutover_deadline_s,
         blocked_write_pause_ms=fleet.moves.blocked_write_pause_ms,
         max_concurrent_cutovers=fleet.moves.max_concurrent_cutovers,
+        max_moves_per_host=fleet.moves.max_moves_per_host,
         rebalancer_enabled=fleet.rebalancer.enabled,
         rebalancer_dead_band=fleet.rebalancer.dead_band,
         rebalancer_sustain_seconds=fleet.rebalancer.sustain_s,

@@ -1,5 +1,6 @@
 """Decides which queued moves start next, given the free move slots."""
 
+import math
 import operator
 import zlib
 from collections import deque
@@ -26,6 +27,13 @@ class Priority(IntEnum):
     REBALANCE = 2
 
 
+@dataclass(slots=True, eq=False)
+class HostSlots:
+    """Shared by the servers of one host. A move between two of them takes one slot."""
+
+    free_count: float = math.inf
+
+
 @dataclass(slots=True)
 class ServerSlots:
     max_inbound_moves: int
@@ -34,12 +42,21 @@ class ServerSlots:
     # After failures. These do not apply to manual moves.
     is_source_delayed: bool = False
     is_target_delayed: bool = False
+    host: HostSlots = field(default_factory=HostSlots)
 
-    def can_send(self) -> bool:
-        return self.free_outbound_count > 0 and not self.is_source_delayed
+    def can_send(self, obeys_delays: bool = True) -> bool:
+        is_delayed = obeys_delays and self.is_source_delayed
+        return self.free_outbound_count > 0 and self.host.free_count > 0 and not is_delayed
 
-    def can_receive(self) -> bool:
-        return self.free_inbound_count > 0 and not self.is_target_delayed
+    def can_receive(self, obeys_delays: bool = True) -> bool:
+        is_delayed = obeys_delays and self.is_target_delayed
+        return self.free_inbound_count > 0 and self.host.free_count > 0 and not is_delayed
+
+    def occupy_slots(self, target: "ServerSlots") -> None:
+        self.free_outbound_count -= 1
+        target.free_inbound_count -= 1
+        for host in {self.host, target.host}:
+            host.free_count -= 1
 
 
 class SlotTable(Protocol):
@@ -96,14 +113,11 @@ class MoveQueue:
         obeys_delays = self.priority is not Priority.MANUAL
         for source in list(self._pairs):
             source_slots = slots[source]
-            if obeys_delays and source_slots.is_source_delayed:
-                continue
-            while source_slots.free_outbound_count > 0 and source in self._pairs:
+            while source_slots.can_send(obeys_delays) and source in self._pairs:
                 target = _select_target(self._pairs[source], slots, obeys_delays)
                 if target is None:
                     break
-                source_slots.free_outbound_count -= 1
-                slots[target].free_inbound_count -= 1
+                source_slots.occupy_slots(slots[target])
                 yield self._remove_move(source, target, 0)
 
     def take_redirected_moves(self, slots: SlotTable) -> Iterator[PlannedMove]:
@@ -117,8 +131,7 @@ class MoveQueue:
                     and (move := self._remove_redirectable_move(source, target))
                 ):
                     self.alternatives.allowances[target] -= move.demand
-                    source_slots.free_outbound_count -= 1
-                    slots[target].free_inbound_count -= 1
+                    source_slots.occupy_slots(slots[target])
                     yield move._replace(target=target)
 
     def _remove_redirectable_move(self, source: str, new_target: str) -> PlannedMove | None:
@@ -164,8 +177,7 @@ def _select_target(
     best_target, longest_duration, candidate_count = None, 0.0, 0
     for target, pair in pairs.items():
         target_slots = slots[target]
-        is_delayed = obeys_delays and target_slots.is_target_delayed
-        if target_slots.free_inbound_count > 0 and not is_delayed:
+        if target_slots.can_receive(obeys_delays):
             duration = max(pair.moves[0].cost, pair.total_cost / target_slots.max_inbound_moves)
             if duration > longest_duration:
                 best_target, longest_duration = target, duration

@@ -409,7 +409,7 @@ class Simulation:
         source_rate = timing.source_files_per_second or SOURCE_SPEED_FACTOR * target_rate
         if move.target in job.staged_targets and timing.staging_files_per_second:
             target_rate, target_limit = timing.staging_files_per_second, "staging_files_per_second"
-            source_rate = max(source_rate, target_rate)
+            source_rate = max(source_rate, SOURCE_SPEED_FACTOR * target_rate)
         target_seconds = move.file_count / target_rate
         if (byte_seconds := move.size_bytes / timing.server_bytes_per_second) > target_seconds:
             target_seconds, target_limit = byte_seconds, "server_bytes_per_second"

@@ -41,6 +41,7 @@ class ServerResources(Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_disk_exhausted: bool = False  # running imports must end
     max_moves: int | None = None  # inbound plus outbound, by free connections
     max_streams: int | None = None  # outbound, by replication slots and WAL senders
+    core_count: int | None = None  # of the host of an agent that copies rows itself
     standbys: StandbyCount | None = None  # only from a leading PostgreSQL agent
 
     @property
@@ -90,5 +91,6 @@ def combine_resources(members: Iterable[ServerResources]) -> ServerResources:
         is_disk_exhausted=any(member.is_disk_exhausted for member in members),
         max_moves=find_minimum("max_moves"),
         max_streams=find_minimum("max_streams"),
+        core_count=find_minimum("core_count"),
         standbys=standbys[0] if len(standbys) == 1 else None,  # Otherwise one report is outdated.
     )

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from unittest import mock
 
 import pytest
@@ -9,9 +10,11 @@ from msgspec.structs import replace
 
 from tenantshift.dbserver.member import Member
 from tenantshift.protocol import admin
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.resources import ServerResources, StandbyCount
+from tenantshift.protocol.types import DriverName
 from tests.simulation.operations.region import simulate_region
 from tests.simulation.operations.test_failed_moves import DRAIN
 
@@ -140,3 +143,34 @@ async def test_move_waits_for_a_blocked_target_or_takes_another(region):
         del problems["db-2"]
         await region.wait_for_state(view.id, "succeeded")
     assert await region.get_server_fields("tenant_count") == [0, 0, 6]
+
+
+async def measure_peak_moves(region, spec, core_count):
+    """Return the most moves that ran at once. All simulated members have the same host."""
+    resources = dict.fromkeys(
+        (s.name for s in region.servers), ServerResources(core_count=core_count)
+    )
+    async with report_fields("resources", resources):
+        await region.run_operation(spec)
+    changes = []
+    for move in await region.list_moves():
+        view = await region.call_admin(lambda api, move=move: api.moves.get_move(move.id))
+        for previous, entry in itertools.pairwise(view.timeline):
+            if previous.event == "copying":
+                changes += [(previous.time, 1), (entry.time, -1)]
+    return max(itertools.accumulate(change for _, change in sorted(changes)))
+
+
+DRAIN_OF_FOUR = admin.DrainSpec(servers=["db-0", "db-1", "db-2", "db-3"])
+
+
+@simulate_region([15] * 4 + [1] * 4)
+async def test_servers_on_one_host_share_four_moves_for_each_core(region):
+    assert await measure_peak_moves(region, DRAIN_OF_FOUR, core_count=5) == 20
+
+
+@simulate_region([8] * 4 + [0] * 4, orchestrator_settings={"max_moves_per_host": 3})
+async def test_configured_host_limit_holds_for_staged_copies_and_their_cutovers(region):
+    traits = replace(DRIVERS[DriverName.STANDIN], can_stage=True)
+    with mock.patch.dict(DRIVERS, {DriverName.STANDIN: traits}):
+        assert 3 <= await measure_peak_moves(region, DRAIN_OF_FOUR, core_count=64) <= 2 * 3

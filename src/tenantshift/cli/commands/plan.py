@@ -276,8 +276,9 @@ def _print_estimates(
         lines.append(describe_rates(measured_rates.values()))
     requirements = [
         f"{name}: rebuild --max-unavailable {item.max_unavailable} --max-draining "
-        f"{item.max_draining}, with {item.spare_capacity:.1%} spare capacity "
-        f"({format_count(item.spare_server_count, 'more server')})"
+        f"{item.max_draining}. That needs spare capacity for "
+        f"{format_count(item.max_draining, 'server')}: add {item.spare_server_count}, and "
+        f"{item.spare_capacity:.1%} of the file budgets are free."
         for name, item in estimates.items()
         if options.deadline_seconds
     ]

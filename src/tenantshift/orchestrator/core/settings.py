@@ -37,6 +37,9 @@ class OrchestratorSettings(ProcessSettings, frozen=True, kw_only=True):
     max_concurrent_cutovers: Annotated[
         int, Meta(ge=1, description="most staged moves that catch up on one server at once")
     ] = 8
+    max_moves_per_host: Annotated[
+        int | None, Meta(description="of the agents on one host; the default is by its cores")
+    ] = None
     rebalancer_enabled: Annotated[bool, Meta(description="rebalance continuously")] = True
     rebalancer_dead_band: Annotated[
         float, Meta(ge=0, description="deviation from the mean that continuous rebalancing ignores")

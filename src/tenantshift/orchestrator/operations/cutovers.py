@@ -1,7 +1,6 @@
 """Resumes one server's staged moves, a few at a time, because the server now has live tenants."""
 
 import asyncio
-import contextlib
 from collections import defaultdict
 
 from tenantshift.catalog.admission import AdmissionError
@@ -63,13 +62,18 @@ class CutoverQueue:
             read_running_operation(transaction, self._staging.operation_id)
 
         keys = [OPERATIONS[self._staging.operation_id]]
-        with contextlib.suppress(AdmissionError, OperationStoppedError):
+        hosts = self._context.scheduler.hosts
+        hosts.count_admission(move.source, move.target, 1, is_cutover=True)
+        try:
             await resume_move(self._context.core, move, keys, check_operation)
-            self._resumed_tenants.add(move.tenant)
-            rate, now = self._rates.get(move.tenant, 0.0), asyncio.get_running_loop().time()
-            self._context.history.loads.renew_rate(move.tenant, rate, now)
+        except (AdmissionError, OperationStoppedError):
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
             return
-        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        finally:
+            hosts.count_admission(move.source, move.target, -1, is_cutover=True)
+        self._resumed_tenants.add(move.tenant)
+        rate, now = self._rates.get(move.tenant, 0.0), asyncio.get_running_loop().time()
+        self._context.history.loads.renew_rate(move.tenant, rate, now)
 
     async def _fill_queues(self) -> None:
         moves_by_source = defaultdict[str, list[MoveRecord]](list)
@@ -104,7 +108,11 @@ class CutoverQueue:
             queue[-1]
             for source, queue in self._queues.items()
             if not scheduler.explain_wait(
-                self._staging.operation_id, source, target, obeys_delays=obeys_delays
+                self._staging.operation_id,
+                source,
+                target,
+                obeys_delays=obeys_delays,
+                is_cutover=True,
             )
         ]
         return staged[min(candidates)[-1]] if candidates else None

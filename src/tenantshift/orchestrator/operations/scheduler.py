@@ -33,12 +33,20 @@ from tenantshift.orchestrator.core.operation_records import (
     read_running_operation,
 )
 from tenantshift.orchestrator.core.windows import describe_window_wait
+from tenantshift.orchestrator.operations.host_limits import HostLimits
 from tenantshift.orchestrator.operations.move_gates import MoveGates
 from tenantshift.orchestrator.operations.move_history import MoveHistory
 from tenantshift.orchestrator.operations.queued_moves import QueuedMoves
 from tenantshift.orchestrator.operations.staging_records import STAGINGS, StagingPhase
 from tenantshift.orchestrator.workflows.moves import start_move
-from tenantshift.planner.dispatch import MoveQueue, Priority, ServerSlots, SlotTable, dispatch_moves
+from tenantshift.planner.dispatch import (
+    HostSlots,
+    MoveQueue,
+    Priority,
+    ServerSlots,
+    SlotTable,
+    dispatch_moves,
+)
 from tenantshift.planner.fleet import PlannedMove
 from tenantshift.protocol.admin import OperationState
 from tenantshift.protocol.errors import TenantshiftError
@@ -138,6 +146,7 @@ class MoveScheduler:
         self._core = core
         self._history = history
         self.gates = MoveGates(core, history.failures)
+        self.hosts = HostLimits(core)
         self._operations = core.catalog.mirror.get_records(OPERATIONS)
         self._stagings = core.catalog.mirror.get_records(STAGINGS)
         self._admitting_inbound: Counter[str] = Counter()
@@ -195,7 +204,13 @@ class MoveScheduler:
         return bool(queues)
 
     def explain_wait(
-        self, operation_id: str, source: str, target: str, *, obeys_delays: bool = True
+        self,
+        operation_id: str,
+        source: str,
+        target: str,
+        *,
+        obeys_delays: bool = True,
+        is_cutover: bool = False,
     ) -> str | None:
         """Name what keeps a queued move from starting."""
         view = self._core.fleet
@@ -203,7 +218,8 @@ class MoveScheduler:
             return f"the region's moves are paused: {reason}"
         if not self.is_running(operation_id):
             return self.describe_window_wait(operation_id) or "the operation is paused"
-        return self.gates.explain_wait(source, target, obeys_delays=obeys_delays)
+        reason = self.gates.explain_wait(source, target, obeys_delays=obeys_delays)
+        return reason or self.hosts.explain_wait(source, target, is_cutover=is_cutover)
 
     def list_stalled_tenants(self, source: str) -> set[str]:
         """Return the tenants of `source` whose queued moves wait for more than a running move."""
@@ -228,6 +244,7 @@ class MoveScheduler:
                     self.queued.put_move(queue, move)  # The dispatch may have changed its target.
                     self._admitting_outbound[move.source] += 1
                     self._admitting_inbound[move.target] += 1
+                    self.hosts.count_admission(move.source, move.target, 1)
                     tasks.create_task(self._start_move(queue, move))
                 seconds = len(self._plan_queues) * PASS_SECONDS_PER_PLAN
                 seconds += len(self._manual_queues.by_source) * PASS_SECONDS_PER_MANUAL_SOURCE
@@ -241,7 +258,7 @@ class MoveScheduler:
         def is_ready(queue: OperationQueue) -> bool:
             return len(queue) > 0 and self.is_running(queue.options.operation_id)
 
-        slots = _LazySlots(self._count_slots)
+        slots = _LazySlots(functools.partial(self._count_slots, {}))
         queues = [
             *self._manual_queues.iterate_candidates(slots, is_ready),
             *filter(is_ready, self._plan_queues),
@@ -257,9 +274,15 @@ class MoveScheduler:
         record = self._operations.get(operation_id)
         return describe_window_wait(self._core, record.spec) if record else None
 
-    def _count_slots(self, name: str) -> ServerSlots:
+    def _count_slots(self, slots_by_host: dict[str, HostSlots], name: str) -> ServerSlots:
         counts = self._admitting_inbound[name], self._admitting_outbound[name]
-        return self.gates.count_slots(name, *counts)
+        slots = self.gates.count_slots(name, *counts)
+        if host_limit := self.hosts.find_limit(name):
+            host, limit = host_limit
+            if host not in slots_by_host:
+                slots_by_host[host] = HostSlots(limit - self.hosts.count_moves(host))
+            slots.host = slots_by_host[host]
+        return slots
 
     async def _start_move(self, queue: OperationQueue, move: PlannedMove) -> None:
         try:
@@ -278,6 +301,7 @@ class MoveScheduler:
         queue.admitting.remove(move)
         self._admitting_outbound[move.source] -= 1
         self._admitting_inbound[move.target] -= 1
+        self.hosts.count_admission(move.source, move.target, -1)
         self._update_queue(queue)
 
     def _update_queue(self, queue: OperationQueue) -> None:

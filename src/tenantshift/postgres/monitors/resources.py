@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
@@ -91,6 +92,7 @@ class ResourceMonitor:
             is_disk_exhausted=is_exhausted,
             max_moves=self._max_moves,
             max_streams=0 if is_exhausted else self._max_streams,  # A slot retains WAL.
+            core_count=len(os.sched_getaffinity(0)),
             standbys=self._driver.standbys.state,
         )
 
