@@ -3,11 +3,13 @@
 import asyncio
 import contextvars
 from collections import Counter
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from tenantshift.catalog.records import CapacityRecord, Reservation
+from tenantshift.orchestrator.operations import drain, rounds
 from tenantshift.orchestrator.operations.move_gates import count_unwritten_bytes
 from tenantshift.protocol import admin
 from tenantshift.protocol.drivers import DRIVERS
@@ -228,6 +230,19 @@ async def test_one_spare_gets_further_chains_and_is_replaced(region):
     assert (view.finished_at - view.created_at).total_seconds() < 4 * 30
     assert sum(await region.get_server_fields("is_spare")) == 1
     assert sorted(await region.get_server_fields("tenant_count")) == [0] + [8] * 9
+
+
+@simulate_region([200, 1, 0], max_inbound_moves=1)
+async def test_change_of_another_server_does_not_make_a_chain_plan_again(region):
+    with (
+        mock.patch.object(rounds, "MIN_PLAN_LIFETIME_SECONDS", 0.1),
+        mock.patch.object(drain, "plan_drain", wraps=drain.plan_drain) as plan_drain,
+    ):
+        operation_id = await region.submit_operation(admin.RebuildSpec(servers=["db-0"]))
+        await wait_for_staged_move(region, operation_id)
+        await region.update_server("db-1", max_tenants=100)
+        await region.wait_for_state(operation_id, "succeeded")
+    assert plan_drain.call_count == 1
 
 
 STAGING_FAILPOINTS = [

@@ -1,11 +1,15 @@
 """Operations make few moves in small fleets that whole tenants cannot balance well."""
 
 import asyncio
+from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
+from tenantshift.orchestrator.operations import cutovers
 from tenantshift.protocol import admin
 from tests.simulation.operations.generated_fleets import GeneratedRegion
+from tests.simulation.operations.test_chains import list_timelines
 
 CAMPAIGN = admin.RebuildSpec(selector={"platform": "old"}, set_labels={"platform": "new"})
 
@@ -45,3 +49,16 @@ def test_nearly_full_fleet_without_a_spare_needs_few_moves(can_stage):
     settings = {"rebalancer_enabled": True}
     region = GeneratedRegion(1, 5, 32, hot_count=2, file_use=0.78, orchestrator_settings=settings)
     region.run_with_load(rebuild_fleet, can_stage=can_stage)
+
+
+def test_large_tenant_is_the_first_to_cut_over_although_it_is_the_busiest():
+    async def drain_server(region):
+        await region.run_operation(admin.DrainSpec(servers=["db-0"]))
+        resumed_at = {move.tenant: times["copying"] for move, times in await list_timelines(region)}
+        assert min(resumed_at, key=resumed_at.get) == large.name
+
+    region = GeneratedRegion(0, 1, 10, spare_count=1)
+    large = region.tenants[0] = replace(region.tenants[0], size_bytes=2_000_000)
+    region.rates[large.name] = 1000
+    with mock.patch.object(cutovers, "LARGE_TENANT_BYTES", 1_000_000):
+        region.run_with_load(drain_server, can_stage=True)

@@ -156,6 +156,7 @@ class RoundRunner:
         """Give up the plan at once if one of its targets changes, and later if another does.
 
         A plan that waits is also given up later, so that the tenants which it omits get a turn.
+        No other server is better than a staging target, and in a large region one always changes.
         """
         loop, used_targets = asyncio.get_running_loop(), {move.target for move in plan.moves}
         review_time = loop.time() + MIN_PLAN_LIFETIME_SECONDS
@@ -165,7 +166,10 @@ class RoundRunner:
             nonlocal current, admitted_count, review_time
             previous, current = current, self._targets.get_targets()
             if loop.time() >= review_time:
-                if current != assumed or admitted_count == len(queue.admitted_tenants):
+                has_alternative = current != assumed and any(
+                    move.target not in self._stagings for move in queue
+                )
+                if has_alternative or admitted_count == len(queue.admitted_tenants):
                     return True
                 admitted_count = len(queue.admitted_tenants)
                 review_time += MIN_PLAN_LIFETIME_SECONDS
