@@ -191,3 +191,74 @@ def test_region_that_is_added_later_is_shown(page):
     expect(page.locator("#heat-map h3")).to_have_text(["eu"])
     urls["us"] = []
     expect(page.locator("#heat-map h3")).to_have_text(["eu", "us"])
+
+
+def test_stopped_orchestrator_is_named(cluster, page):
+    expect(page.locator("#summary")).to_contain_text("all healthy")
+    orchestrator = cluster.get_process("orchestrator-us-0")
+    cluster.run_json("tenant", "create", "globex-labs", "--server", "eu-0")
+    with orchestrator.keep_paused():
+        expect(page.get_by_role("alert")).to_contain_text(f"orchestrator at {orchestrator.url}")
+        expect(page.get_by_role("alert").locator("code").last).to_have_text("tenantshift up")
+        page.get_by_label("Find a tenant").fill("globex")
+        expect(page.locator("#search-results")).to_contain_text("could not be searched")
+        page.keyboard.press("Enter")
+        for _ in range(2):
+            page.wait_for_event("requestfinished", lambda request: "prefix=" in request.url)
+        assert "#action=" not in page.url
+    expect(page.locator("#summary")).to_contain_text("all healthy")
+
+
+def test_postgres_server_shows_its_standbys_and_its_agents(page):
+    fields = {
+        "driver": "postgres",
+        "major_version": 18,
+        "standbys": {"live_count": 1, "required_count": 2},
+        "zones": ["a", "b", "c"],
+        "staged_inbound_move_count": 7,
+    }
+    page.route(
+        "**/v1/servers/eu-0", lambda route: route.fulfill(json=route.fetch().json() | fields)
+    )
+    click_button(page.locator("#servers"), "eu-0")
+    details = page.get_by_label("Details")
+    for text in ("degraded", "PostgreSQL 18", "1 of 2 streaming", "a, b, c", "7 here", "leading"):
+        expect(details).to_contain_text(text)
+
+
+def test_stopped_server_keeps_its_state_and_a_degraded_one_its_file_use(page):
+    def change_servers(route):
+        first, second = route.fetch().json()
+        first |= {"state": "drained", "healthy": False}
+        second |= {"in_sync": [], "file_count": 97, "reserved_file_count": 0, "file_budget": 100}
+        route.fulfill(json=[first, second])
+
+    page.route("**/v1/servers", change_servers)
+    row = page.locator('#servers tr[data-key="eu/eu-0"]')
+    expect(row.locator(".badge")).to_have_text(["unhealthy", "drained"])
+    expect(page.locator(".cell.degraded").first).to_have_text("eu-197%")
+
+
+def test_panel_of_a_long_name_closes_on_a_phone(cluster, page):
+    cluster.run_json("tenant", "create", "m" * 48, "--server", "eu-0")
+    cluster.run_json("move", "m" * 48, "--to", "eu-1")
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.get_by_label("Find a tenant").fill("m" * 48)
+    page.keyboard.press("Enter")
+    expect(page.get_by_label("Details")).to_contain_text("Live copies")
+    click_button(page, "Close")
+    expect(page.get_by_label("Find a tenant")).to_be_focused()
+    expect(page.locator("#moves")).to_contain_text("m" * 48)
+    assert page.locator("#moves").evaluate("element => element.scrollWidth <= element.clientWidth")
+
+
+def test_shared_link_outlasts_the_sign_in_and_back_closes_its_confirmation(cluster, page):
+    click_button(page.locator("#servers"), "eu-0")
+    expect(page.get_by_label("Details")).to_contain_text("File budget")
+    page.evaluate("sessionStorage.clear()")
+    page.reload()
+    page.get_by_label("Token").fill(cluster.run_json("token", "show", "admin")["token"])
+    click_button(page, "Sign in")
+    click_button(page, "Drain…")
+    page.go_back()
+    expect(page.get_by_label("Confirmation")).to_be_hidden()

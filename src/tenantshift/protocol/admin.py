@@ -14,7 +14,7 @@ from msgspec import Meta, Struct
 from tenantshift.protocol.errors import FailureCause
 from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.problems import Problem
-from tenantshift.protocol.resources import ConnectionUsage
+from tenantshift.protocol.resources import ConnectionUsage, StandbyCount
 from tenantshift.protocol.types import (
     DriverName,
     Durability,
@@ -167,7 +167,10 @@ class MemberView(View, frozen=True, kw_only=True):
 
 
 class ServerView(View, frozen=True, kw_only=True):
-    """A server's limits, usage and health. `load` is in requests per second."""
+    """A server's limits, usage and health. `load` is in requests per second.
+
+    `major_version` and `standbys` are PostgreSQL's, and are null while no agent reports them.
+    """
 
     name: str
     region: str
@@ -197,6 +200,8 @@ class ServerView(View, frozen=True, kw_only=True):
     zones: tuple[str, ...] = ()
     sync_state: SyncState = SyncState.DURABLE
     is_spare: bool = False
+    major_version: int | None = None
+    standbys: StandbyCount | None = None
     healthy: bool
     generation: int
     primary: str | None

@@ -67,6 +67,7 @@ export function drainServer(region, name) {
   const id = `drain-${Math.random().toString(16).slice(2, 12)}`;
   return confirmAction({
     title: `Drain ${name}`,
+    checksAgain: true,
     loadPreview: () => loadDrainPreview(region, name, spec),
     sendRequest: () => callApi(region, `operations/${id}`, "PUT", spec),
   });
@@ -192,6 +193,10 @@ function createControlPreview(verb, operation) {
       Total: (part) => formatInteger(part.total_move_count),
     }),
     createParagraph([CONTROLS[verb].operationEffect, " ", CONTROLS[verb].effectsByKind?.[operation.kind]]),
+    operation.parts.map((part) => part.state !== "paused" && part.blocked_reason && createNotice("warning", part.blocked_reason)),
+    verb === "cancel" &&
+      operation.id.startsWith("auto-") &&
+      createNotice("warning", "The rebalancer soon starts another one. To stop all moves, run `tenantshift region pause`."),
     verb === "resume" &&
       uncordoned.length > 0 &&
       createNotice("warning", `${uncordoned.join(", ")} was uncordoned, so this cancels the rebuild of its region instead.`),

@@ -11,15 +11,16 @@ const CHANGE_TIMEOUT_MS = 30_000;
 const revisions = new Map();
 let requestCount = 0;
 
-export const session = { localRegion: null, localUrls: [], isReadOnly: false };
+export const session = { localRegion: null, localUrls: [], stoppedUrls: [], isReadOnly: false };
 
 /** The orchestrator that served the page did not answer, so nothing is known about any region. */
 export class ConnectionError extends Error {}
 
-/** Replaces the tab's token, and reloads so that nothing of the previous one remains. */
+/** Replaces the tab's token, and reloads so that nothing of the previous one remains. A link's panel stays. */
 function replaceToken(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
-  location.replace(location.pathname);
+  if (token && location.hash.startsWith("#action=")) location.reload();
+  else location.replace(location.pathname);
 }
 
 /** Takes the token from the URL that `tenantshift dashboard` prints, or from the sign-in form. */
@@ -46,6 +47,10 @@ export async function listRegions() {
   session.localRegion = directory.region;
   session.localUrls = directory.urls[directory.region] ?? [];
   return [...new Set([...Object.keys(directory.urls), directory.region])];
+}
+
+export async function refreshStoppedUrls() {
+  session.stoppedUrls = await callApi(session.localRegion, "../stopped-orchestrators");
 }
 
 function recordRevision(region, response, requestNumber) {
@@ -82,6 +87,7 @@ export async function callApi(region, path, method = "GET", body = undefined) {
   }
   if (response.status === 401 && isLocal) return showSignIn(token);
   if (!response.ok) throw new Error(reply.message);
-  if (isLocal) session.isReadOnly = response.headers.get("Tenantshift-Access") === "read-only";
+  const access = response.headers.get("Tenantshift-Access");
+  if (isLocal && access) session.isReadOnly = access === "read-only";
   return reply;
 }

@@ -19,7 +19,14 @@ export const createBadge = (state) =>
 
 export const createNote = (text) => createElement("p", { class: "note" }, text);
 
-export const createNotice = (tone, text) => createElement("p", { class: `notice ${tone}` }, text);
+/** The API's messages put a command between backticks. */
+const formatCommands = (text) =>
+  typeof text === "string"
+    ? text.split(/`([^`]+)`/).map((part, index) => (index % 2 ? createElement("code", {}, part) : part))
+    : text;
+
+export const createNotice = (tone, text) =>
+  createElement("p", { class: `notice ${tone}` }, [text].flat().map(formatCommands));
 
 /** A click calls the function that main.js registers for `action`, with `region` and `name`. */
 export const createButton = (action, region, name, attributes, ...children) =>
@@ -70,8 +77,9 @@ export function createTable(items, columns) {
 
 export const createProblemNotice = (region, { message, next_step, server, is_critical }) =>
   createNotice(is_critical ? "bad" : "warning", [
-    server && [createLink("show-server", region, server), ": "],
-    `${message}. `,
+    server && createLink("show-server", region, server),
+    server && message.startsWith(`${server} `) ? message.slice(server.length) : `${server ? ": " : ""}${message}`,
+    ". ",
     createElement("b", {}, "Next step: "),
     next_step,
   ]);

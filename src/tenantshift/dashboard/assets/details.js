@@ -1,6 +1,6 @@
 // The details panel. Its subject is in the URL's fragment, so Back and reloading work.
 
-import { createNotice } from "./components.js";
+import { createNote, createNotice } from "./components.js";
 import { getElement, renderInto } from "./dom.js";
 import { loadMoveDetails } from "./moves.js";
 import { loadOperationDetails } from "./operations.js";
@@ -15,6 +15,9 @@ export const DETAILS_LOADERS = new Map([
   ["show-operation", loadOperationDetails],
 ]);
 const NAME_PATTERN = /^\w[\w.-]*$/;
+const LOADING_DELAY_MS = 500;
+
+let shownFragment = null;
 
 export function showDetails(action, region, name) {
   location.hash = new URLSearchParams({ action, region, name });
@@ -26,8 +29,17 @@ export async function refreshDetails() {
   const { action, region, name = "" } = Object.fromEntries(new URLSearchParams(fragment.slice(1)));
   const load = DETAILS_LOADERS.get(action);
   if (!load || !findRegion(region) || !NAME_PATTERN.test(name)) return dialog.close();
+  const showLoading = () => fragment !== shownFragment && showContent(fragment, createNote(`Loading ${name}…`));
+  const timer = setTimeout(showLoading, LOADING_DELAY_MS);
   const content = await load(region, name).catch((error) => createNotice("bad", error.message));
+  clearTimeout(timer);
+  showContent(fragment, content);
+}
+
+function showContent(fragment, content) {
+  const dialog = getElement("details");
   if (fragment !== location.hash) return;
+  shownFragment = fragment;
   renderInto("details-content", content);
   if (!dialog.open) dialog.showModal();
   if (!dialog.contains(document.activeElement) && !getElement("confirmation").open) {
@@ -36,8 +48,13 @@ export async function refreshDetails() {
 }
 
 export function initializeDetails() {
-  addEventListener("hashchange", refreshDetails);
+  addEventListener("hashchange", () => {
+    if (!getElement("back").disabled) getElement("confirmation").close(); // unless its request has been sent
+    refreshDetails();
+  });
   getElement("details").addEventListener("close", () => {
+    shownFragment = null;
+    if (document.activeElement === document.body && getElement("tenant-search").value) getElement("tenant-search").focus();
     if (location.hash.startsWith("#action=")) history.pushState(null, "", location.pathname);
   });
 }

@@ -1,7 +1,7 @@
 // Renders the regions' latest replies, and connects the page's controls.
 
 import { controlMove, controlOperation, drainServer, uncordonServer } from "./actions.js";
-import { initializeToken, listRegions, session } from "./api.js";
+import { initializeToken, listRegions, refreshStoppedUrls, session } from "./api.js";
 import { createBadge, createNotice } from "./components.js";
 import { DETAILS_LOADERS, initializeDetails, refreshDetails, showDetails } from "./details.js";
 import { getElement, renderInto } from "./dom.js";
@@ -94,5 +94,6 @@ for (const id of ["metric", "server-filter", "move-filter"]) {
 setInterval(scheduleRender, POLL_INTERVAL_MS / 2);
 repeatEachPoll(refreshDetails);
 repeatEachPoll(refreshSearchResults);
-// The local region's own poll reports an orchestrator that does not answer.
+// The local region's own poll reports it if the page's orchestrator does not answer.
+repeatEachPoll(() => refreshStoppedUrls().catch(() => {}));
 repeatEachPoll(() => listRegions().then((names) => setRegions(names, scheduleRender), () => {}));

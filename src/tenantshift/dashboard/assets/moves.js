@@ -29,7 +29,8 @@ export function createMoveTable(terms, rowLimit) {
     const text = [move.tenant, move.source, move.target, getPhase(move)].join(" ");
     return terms.every((term) => text.includes(term));
   });
-  if (!moves.length) return createNote("No open or recent moves. A tenant's panel lists its older ones.");
+  const absence = terms.length ? "No open or recent move matches." : "No open or recent moves.";
+  if (!moves.length) return createNote(`${absence} A tenant's panel lists its older ones.`);
   const table = createTable(moves.slice(0, rowLimit), {
     Tenant: (move) => createLink("show-move", move.region, move.id, move.tenant),
     Route: (move) => `${move.source} → ${move.target}`,

@@ -26,7 +26,7 @@ function mergeParts(parts) {
   const missingPartCount = countParts(id) - parts.length;
   const isKnown = missingPartCount <= 0 && parts.every((part) => !isOpen(part) || isCurrent(findRegion(part.region)));
   const state = STATES_BY_URGENCY.find((name) => parts.some((part) => part.state === name));
-  const counts = ["total", "succeeded", "running", "rolled_back"].map((name) => [
+  const counts = ["total", "succeeded", "running", "staged", "rolled_back"].map((name) => [
     name,
     sumField(parts, `${name}_move_count`),
   ]);
@@ -66,8 +66,7 @@ function listOperationServers(part) {
 export function describeOperation({ kind, parts }) {
   const [{ spec }] = parts;
   if (kind === "move") return `move ${spec.tenant} to ${spec.target}`;
-  const servers = parts.flatMap(listOperationServers);
-  const subject = servers.length > MAX_NAMED_SERVERS ? formatCount(servers.length, "server") : servers.join(", ");
+  const subject = formatServers(parts.flatMap(listOperationServers));
   return `${kind} ${formatLabels(spec.selector ?? {}) || subject || parts.map((part) => part.region).join(", ")}`;
 }
 
@@ -95,13 +94,21 @@ function createControls(operation) {
   );
 }
 
+const formatServers = (names) => (names.length > MAX_NAMED_SERVERS ? formatCount(names.length, "server") : names.join(", "));
+
+const describeStagings = ({ staging_phases }) =>
+  [...Map.groupBy(Object.keys(staging_phases), (name) => staging_phases[name])].map(
+    ([phase, names]) => `Staging on ${formatServers(names)}: ${phase.replaceAll("_", " ")}`,
+  );
+
 function createProgress(operation) {
   const { counts, parts } = operation;
   const describePart = (part, text) => (parts.length > 1 ? `${part.region}: ${text}` : text);
   return [
-    isOpen(operation) && createBar(counts.succeeded, counts.running, counts.total),
+    isOpen(operation) && createBar(counts.succeeded, counts.running + counts.staged, counts.total),
     createNote(describeProgress(operation)),
     parts.map((part) => [
+      isOpen(part) && describeStagings(part).map((text) => createNote(describePart(part, text))),
       part.bottleneck && createNote(describePart(part, `Bottleneck: ${part.bottleneck}`)),
       part.blocked_reason &&
         createNotice(part.state === "failed" ? "bad" : "warning", describePart(part, part.blocked_reason)),
@@ -131,6 +138,7 @@ function describeProgress(operation) {
     steps.length && `${doneCount} of ${formatCount(steps.length, "server")} done`,
     `${formatInteger(counts.succeeded)} of ${formatCount(counts.total, "move")}`,
     counts.running && `${counts.running} running`,
+    counts.staged && `${formatInteger(counts.staged)} staged`,
     counts.rolled_back && `${counts.rolled_back} rolled back`,
     estimate && `finishes at ${formatTime(estimate)}, in ${formatElapsed(null, estimate)}`,
     finishedAt && `took ${formatElapsed(operation.created_at, finishedAt)}, until ${formatTime(finishedAt)}`,

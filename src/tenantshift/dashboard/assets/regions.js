@@ -25,8 +25,8 @@ export async function waitForNextPoll() {
   await new Promise(requestAnimationFrame);
 }
 
-/** An ID that ends in -xN has N parts. */
-export const countParts = (id) => Number(id.match(/-x(\d+)$/)?.[1] ?? 1);
+/** An ID that the CLI has generated for N regions ends in -xN. */
+export const countParts = (id) => Number(id.match(/^[a-z]+-[0-9a-f]{10}-x(\d+)$/)?.[1] ?? 1);
 
 /** A part that attached to an earlier operation of its region is listed only under that one's ID. */
 async function fetchUnlistedParts(region, listed) {

@@ -40,8 +40,9 @@ export function getHealth(server) {
   if (!isCurrent(findRegion(server.region))) return "unknown";
   if (!server.healthy) return server.state === "rebuilding" ? "rebuilding" : "unhealthy";
   const lacksMember = server.members.some((m) => !m.healthy || !server.in_sync.includes(m.name));
+  const lacksStandby = server.standbys?.live_count < server.standbys?.required_count;
   const hasFault = listProblems(server).some((problem) => problem.kind !== "move_stalled");
-  return lacksMember || hasFault ? "degraded" : "healthy";
+  return lacksMember || lacksStandby || hasFault ? "degraded" : "healthy";
 }
 
 /** The more important of the server's health and its state. */
@@ -50,6 +51,13 @@ function getCondition(server) {
   if (health === "unknown") return health;
   if (server.state === "quarantined" || health === "healthy") return server.state;
   return health === "degraded" && server.state !== "active" ? server.state : health;
+}
+
+/** The server's condition, and its state or health if that does not show it. */
+function createStatusBadges(server) {
+  const condition = getCondition(server);
+  const others = condition === "unknown" ? [] : [server.state, getHealth(server)];
+  return [...new Set([condition, ...others.filter((name) => !["active", "healthy"].includes(name))])].map(createBadge);
 }
 
 export function createLegend(metric) {
@@ -80,9 +88,9 @@ function createCell(server, metric, meanLoad, isLabeled) {
   const heat = metric.getHeat(value, meanLoad);
   const level = Math.min(Math.floor(heat * HEAT_LEVEL_COUNT), HEAT_LEVEL_COUNT - 1);
   const condition = getCondition(server);
-  const isActive = condition === "active";
+  const isActive = ["active", "degraded"].includes(condition);
   const attributes = {
-    class: `cell heat-${level} ${isActive ? "" : `marked ${getTone(condition)}`}`,
+    class: `cell heat-${level} ${getTone(condition)} ${isActive ? condition : "marked"}`,
     title: `${server.name}: ${metric.formatValue(value)}, ${condition}`,
     tabindex: -1, // The keyboard reaches every server through the table.
   };
@@ -96,7 +104,7 @@ function createCell(server, metric, meanLoad, isLabeled) {
 /** Lists the servers that need attention or are in a rebuild first, then the highest `metric`. */
 export function createServerTable(servers, metric, terms, rowLimit) {
   const matches = servers.filter((server) => {
-    const text = `${server.name} ${server.region} ${formatLabels(server.labels)}`.toLowerCase();
+    const text = `${server.name} ${server.region} ${server.zones.join(" ")} ${formatLabels(server.labels)}`.toLowerCase();
     const states = [server.state, getHealth(server)];
     return terms.every((term) => text.includes(term) || states.some((state) => state.startsWith(term)));
   });
@@ -108,7 +116,7 @@ export function createServerTable(servers, metric, terms, rowLimit) {
   );
   const table = createTable(matches.slice(0, rowLimit), {
     Server: (server) => createLink("show-server", server.region, server.name),
-    State: (server) => createBadge(getCondition(server)),
+    State: createStatusBadges,
     Tenants: (server) => formatInteger(server.tenant_count),
     Load: (server) => formatRate(server.load),
     "Files: used + reserved / budget": createFileUsage,
@@ -134,12 +142,15 @@ export async function loadServerDetails(region, name) {
     callApi(region, `tenants?server=${name}&limit=${MAX_LISTED_TENANTS}`),
   ]);
   return [
-    createElement("h2", {}, name, createBadge(getCondition(server))),
+    createElement("h2", {}, name, createStatusBadges(server)),
     server.state_reason && createNotice("warning", server.state_reason),
     listProblems(server).map((problem) => createProblemNotice(region, { ...problem, server: null })),
     createFields({
       Region: region,
-      Driver: server.driver,
+      Driver: server.major_version ? `PostgreSQL ${server.major_version}` : server.driver,
+      Standbys: server.driver === "postgres" && describeStandbys(server),
+      Zones: server.zones.join(", "),
+      "Sync state": server.sync_state !== "durable" && server.sync_state,
       Labels: formatLabels(server.labels),
       Tenants: `${formatInteger(server.tenant_count)} of ${formatInteger(server.max_tenants)}`,
       "Files used": formatInteger(server.file_count),
@@ -150,17 +161,37 @@ export async function loadServerDetails(region, name) {
       Load: formatRate(server.load),
       "Inbound moves": `${server.inbound_move_count} of ${server.max_inbound_moves}`,
       "Outbound moves": `${server.outbound_move_count} of ${server.max_outbound_moves}`,
+      "Staged copies": describeStagedCopies(server),
+      "Gateway connections": describeConnections(findRegion(region).view.connections?.[name]),
     }),
     createServerButtons(server),
-    createTable(server.members, {
-      Member: (member) => member.name,
-      Role: (member) => (member.name === server.primary ? "primary" : "standby"),
-      "In sync": (member) => (server.in_sync.includes(member.name) ? "yes" : "no"),
-      Health: (member) => createBadge(member.healthy ? "healthy" : "unhealthy"),
-    }),
+    createMemberTable(server),
     tenants.items.length > 0 && createTenantTable(tenants.items),
     tenants.next_cursor && createNote(`The first ${MAX_LISTED_TENANTS} tenants, by name.`),
   ];
+}
+
+const describeStandbys = ({ standbys }) =>
+  standbys ? `${standbys.live_count} of ${standbys.required_count} streaming` : "unknown";
+
+const describeStagedCopies = ({ staged_inbound_move_count: inbound, staged_outbound_move_count: outbound }) =>
+  inbound + outbound > 0 ? `${formatInteger(inbound)} here, ${formatInteger(outbound)} on other servers` : null;
+
+const describeConnections = (usage) =>
+  usage &&
+  `${usage.backend_count} of ${usage.budget}, ${usage.idle_backend_count} idle, ` +
+    `${formatCount(usage.waiting_client_count, "client")} waiting`;
+
+/** A PostgreSQL server's members are its agents, whose roles say nothing about its instances. */
+function createMemberTable(server) {
+  const hasAgents = server.driver === "postgres";
+  const [primaryRole, otherRole] = hasAgents ? ["leading", "waiting"] : ["primary", "standby"];
+  return createTable(server.members, {
+    [hasAgents ? "Agent" : "Member"]: (member) => member.name,
+    Role: (member) => (member.name === server.primary ? primaryRole : otherRole),
+    ...(!hasAgents && { "In sync": (member) => (server.in_sync.includes(member.name) ? "yes" : "no") }),
+    Health: (member) => createBadge(member.healthy ? "healthy" : "unhealthy"),
+  });
 }
 
 function createServerButtons({ region, name, state }) {

@@ -18,13 +18,19 @@ const MAX_LISTED_PROBLEMS = 6;
 
 export function createNotices() {
   const { error } = regions.find((region) => region.error instanceof ConnectionError) ?? {};
-  if (!error || regions.some(isCurrent)) return regions.map(createRegionNotices);
+  if (!error || regions.some(isCurrent)) return [regions.map(createRegionNotices), session.stoppedUrls.map(createStoppedNotice)];
   const otherUrls = session.localUrls.filter((url) => url !== location.origin);
   return createNotice("bad", [
     `${error.message} All figures are old. `,
     otherUrls.map((url) => [createElement("a", { href: url }, `Try ${url}`), " "]),
   ]);
 }
+
+const createStoppedNotice = (url) =>
+  createProblemNotice(null, {
+    message: `The orchestrator at ${url} does not answer`,
+    next_step: "run `tenantshift up` on its host",
+  });
 
 function createRegionNotices(region) {
   const { name, error, view } = region;
@@ -37,8 +43,6 @@ function createRegionNotices(region) {
   const omittedCount = problems.length - MAX_LISTED_PROBLEMS;
   return [
     view.recovery_reason && createNotice("bad", `Region ${name}: ${view.recovery_reason}`),
-    typeof view.moves_paused_reason === "string" &&
-      createNotice("warning", `Moves in region ${name} are paused: ${view.moves_paused_reason}`),
     problems.slice(0, MAX_LISTED_PROBLEMS).map((problem) => createProblemNotice(name, problem)),
     omittedCount > 0 &&
       createNote(`${formatCount(omittedCount, "more problem")} in region ${name}: see \`tenantshift status\`.`),
@@ -57,6 +61,7 @@ function describeHealth(servers) {
   const groups = [...Map.groupBy(servers, getHealth)].filter(([health]) => health !== "healthy");
   const unknownCount = regions.filter((region) => !isCurrent(region)).length;
   const faults = groups.map(([health, group]) => `${formatInteger(group.length)} ${health}`);
+  if (session.stoppedUrls.length) faults.push(`${formatCount(session.stoppedUrls.length, "orchestrator")} down`);
   const regionCount = formatCount(regions.length, "region");
   if (unknownCount) return [`${regionCount} (${unknownCount} not current)`, ...faults].join(", ");
   return `${regionCount}, ${faults.join(", ") || "all healthy"}`;
@@ -81,7 +86,7 @@ export function createSummary(servers) {
     createTile(
       "Moves in progress",
       formatInteger(getTotal("outbound_move_count")),
-      `${formatCompact(getTotal("reserved_file_count"))} files reserved`,
+      `${formatInteger(getTotal("staged_inbound_move_count"))} staged, ${formatCompact(getTotal("reserved_file_count"))} files reserved`,
     ),
     createWritePauseTile(),
   ];

@@ -7,6 +7,7 @@ import { formatBytes, formatCount, formatLabels, formatRate, formatTime } from "
 import { regions } from "./regions.js";
 
 const MAX_RESULTS_PER_REGION = 8;
+const MAX_LISTED_ROLLBACKS = 10;
 const NAME_PATTERN = /^[a-z0-9][a-z0-9_-]{0,47}$/;
 
 const formatUsage = ({ file_count, size_bytes }) =>
@@ -73,7 +74,10 @@ export function initializeSearch() {
       listControls()[listControls().indexOf(event.target) + step]?.focus();
     } else if (event.key === "Enter" && event.target === input) {
       await refreshSearchResults();
-      listControls()[1]?.click();
+      const [, first] = listControls();
+      // The tenant with the exact name can be in a region that was not searched.
+      const isComplete = !getElement("search-results").querySelector(".notice");
+      if (isComplete || first?.textContent === readPrefix()) first?.click();
     }
   });
 }
@@ -89,7 +93,11 @@ function createCopyTable(region, copies) {
 }
 
 export async function loadTenantDetails(region, name) {
-  const tenant = await callApi(region, `tenants/${name}`);
+  const [tenant, moves] = await Promise.all([
+    callApi(region, `tenants/${name}`),
+    callApi(region, `moves?tenant=${name}&include_finished=true`),
+  ]);
+  const rolledBack = moves.items.filter((move) => move.phase === "rolled_back").slice(-MAX_LISTED_ROLLBACKS);
   return [
     createElement("h2", {}, name),
     createFields({
@@ -97,13 +105,22 @@ export async function loadTenantDetails(region, name) {
       Server: createLink("show-server", region, tenant.server),
       Epoch: tenant.epoch,
       Size: formatUsage(tenant),
-      Load: formatRate(tenant.load),
+      Load: tenant.file_count === null ? "unknown" : formatRate(tenant.load),
+      "Pool mode": tenant.pool_mode,
       "Pinned to": formatLabels(tenant.selector) || (tenant.pinned && tenant.server),
       "Pin expires": tenant.pin_expires_at && formatTime(tenant.pin_expires_at),
       "Open move": tenant.move_id && createLink("show-move", region, tenant.move_id),
       "Connection URL": tenant.connection_url,
+      "Read-only URL": tenant.read_only_url,
     }),
     createElement("h3", {}, "Live copies"),
     createCopyTable(region, tenant.copies),
+    rolledBack.length > 0 && [
+      createElement("h3", {}, "Moves that rolled back"),
+      createTable(rolledBack, {
+        Target: (move) => move.target,
+        Started: (move) => createLink("show-move", region, move.id, formatTime(move.started_at)),
+      }),
+    ],
   ];
 }

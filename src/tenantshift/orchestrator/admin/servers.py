@@ -175,6 +175,7 @@ class ServerAdmin:
 
     def _build_view(self, name: str) -> admin.ServerView:
         server, capacity = self._fleet.get_server(name), self._fleet.get_capacity(name)
+        resources = self._fleet.get_resources(name)
         return admin.ServerView(
             name=name,
             region=self._core.settings.region,
@@ -194,6 +195,8 @@ class ServerAdmin:
             staged_inbound_move_count=capacity.staged_import_count,
             staged_outbound_move_count=capacity.staged_export_count,
             is_spare=server.is_spare and capacity.is_empty,
+            major_version=resources.major_version or None,
+            standbys=resources.standbys,
             healthy=self._fleet.is_available(server),
             generation=server.configuration.generation,
             primary=server.configuration.primary,

@@ -114,6 +114,7 @@ def _build_application(
         router.add_route(route.method, route.path, handler)
     proxy = RegionProxy(context.region_urls, fleet_http, process.get_credentials)
     router.add_route("*", FORWARDED_PATH, proxy.forward_request)
+    router.add_get("/stopped-orchestrators", proxy.list_stopped_urls)
     router.add_get("/healthz", _get_health)
     router.add_get("/metrics", functools.partial(_get_metrics, context))
     router.add_get("/openapi.json", _get_openapi_document)

@@ -1,5 +1,6 @@
 """Serves the dashboard's assets, and forwards its requests to the other regions."""
 
+import asyncio
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from tenantshift.runtime.credentials import Credentials
 ASSET_DIRECTORY = Path(dashboard.__file__).parent / "assets"
 FORWARDED_PATH = r"/regions/{region}/v1/{path:\w[\w.-]*(?:/\w[\w.-]*)*}"
 FORWARD_TIMEOUT = aiohttp.ClientTimeout(total=10, sock_connect=2)
+PROBE_TIMEOUT = aiohttp.ClientTimeout(total=3)
 _PAGE_HEADERS = {
     "Content-Security-Policy": "default-src 'self'; frame-ancestors 'none'",
     "Cache-Control": "no-cache",
@@ -55,6 +57,20 @@ class RegionProxy:
             except (aiohttp.ClientError, TimeoutError):
                 urls.sort(key=url.__eq__)  # Later requests try this orchestrator last.
         raise OutcomeUnknownError(f"no orchestrator of region {region} answers")
+
+    async def list_stopped_urls(self, request: web.Request) -> web.Response:
+        """Reply with the orchestrators of every region that do not answer."""
+        authorize_request(request, self._get_credentials(), is_read_only=True)
+        urls = sorted(url for urls in self._region_urls.values() for url in urls)
+        answers = await asyncio.gather(*map(self._probe_url, urls))
+        return web.json_response([url for url, ok in zip(urls, answers, strict=True) if not ok])
+
+    async def _probe_url(self, url: str) -> bool:
+        try:
+            async with self._http.get(f"{url}/healthz", timeout=PROBE_TIMEOUT) as response:
+                return response.ok
+        except (aiohttp.ClientError, TimeoutError):
+            return False
 
     async def _send_request(
         self, url: str, request: web.Request, request_body: bytes

@@ -25,6 +25,10 @@ _SERVER_GAUGES = (
     ("staged_inbound_moves", "staged_inbound_move_count", "Staged copies on the server."),
     ("staged_outbound_moves", "staged_outbound_move_count", "Tenants with a staged copy."),
 )
+_STANDBY_GAUGES = (
+    ("live_standbys", "live_count", "Streaming PostgreSQL standbys."),
+    ("required_standbys", "required_count", "PostgreSQL standbys of the complete server."),
+)
 
 
 @dataclass(frozen=True)
@@ -35,10 +39,50 @@ class FleetCollector(Collector):
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
         yield from self._collect_servers()
+        yield from self._collect_instances()
+        yield from self._collect_operations()
+        yield from self._collect_region()
+
+    def _collect_instances(self) -> Iterator[GaugeMetricFamily]:
+        standbys = [(server.name, server.standbys) for server in self.servers if server.standbys]
+        for name, field, description in _STANDBY_GAUGES:
+            samples = [([server], getattr(counts, field)) for server, counts in standbys]
+            yield self._build_gauge(f"server_{name}", description, ["server"], samples)
+        yield self._build_gauge(
+            "server_major_version",
+            "PostgreSQL's major version.",
+            ["server"],
+            [([item.name], item.major_version) for item in self.servers if item.major_version],
+        )
+        zones = Counter((server.name, zone) for server in self.servers for zone in server.zones)
+        description = "Members or PostgreSQL instances in a zone."
+        yield self._build_gauge("server_instances", description, ["server", "zone"], zones.items())
+
+    def _collect_operations(self) -> Iterator[GaugeMetricFamily]:
         counts = Counter(operation.state for operation in self.operations)
         by_state = [([state], counts[state]) for state in OperationState]
         yield self._build_gauge("operations", "Retained operations.", ["state"], by_state)
-        yield from self._collect_region()
+        open_operations = [item for item in self.operations if not item.state.is_final]
+        yield self._build_gauge(
+            "operation_moves",
+            "An open operation's moves: total, succeeded, running, staged and rolled back.",
+            ["operation", "count"],
+            [
+                ([item.id, name], getattr(item, f"{name}_move_count"))
+                for item in open_operations
+                for name in ("total", "succeeded", "running", "staged", "rolled_back")
+            ],
+        )
+        yield self._build_gauge(
+            "operation_estimated_finish_timestamp_seconds",
+            "Unix time at which an open operation is expected to finish.",
+            ["operation"],
+            [
+                ([item.id], item.estimated_finish_at.timestamp())
+                for item in open_operations
+                if item.estimated_finish_at
+            ],
+        )
 
     def _collect_servers(self) -> Iterator[GaugeMetricFamily]:
         for name, field, description in _SERVER_GAUGES:
