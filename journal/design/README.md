@@ -65,6 +65,7 @@
 - [How a PostgreSQL database is copied](postgres-copy-engine.md)
 - [Why the old verification missed wrong rows](postgres-row-verification.md)
 - [Running a tenant's code without superuser rights](postgres-tenant-code.md)
+- [Copying a database without a superuser](postgres-restricted-copies.md)
 - [Restoring a PostgreSQL schema exactly](postgres-schema-restore.md)
 - [Templates for schemas that differ](postgres-templates.md)
 - [Paying for a schema once](schema-fingerprint.md)

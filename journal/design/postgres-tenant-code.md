@@ -44,7 +44,7 @@ they keep their owner's rights and get none on the table.
 
 ## Limits
 
-- The agents still need a superuser, for the catalog writes.
+- These writes need a superuser. An agent without one [uses a login on the target](postgres-restricted-copies.md).
 - A table that a superuser owns, with a column type in a schema that `PUBLIC` cannot use,
   is read as that superuser, provided that no other role owns a function.
 - An index is built under one role's settings. If a wrongly `IMMUTABLE` function saw other settings,

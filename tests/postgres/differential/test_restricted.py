@@ -17,6 +17,7 @@ from tests.postgres.support.connections import create_slow_request_client
 
 _LOGINS_QUERY = "SELECT rolname FROM pg_roles WHERE starts_with(rolname, %s) AND rolcanlogin"
 EXPECTED_REFUSAL = re.compile("the agent is no superuser")
+VIEW_DIFFERENCE = re.compile(r"\w+_view rows: ")
 # The others always have an object that only a superuser can copy.
 GENERATORS = (
     features.generate_citext,
@@ -36,6 +37,10 @@ class RestrictedFleet(DifferentialFleet):
         super().__init__(servers.cluster, source_version, servers)
         self.announced_refusal = None
 
+    def check_seed(self, seed, **options):
+        generators = [generate_table, generate_table, *random.Random(seed).sample(GENERATORS, 3)]
+        return super().check_seed(seed, generators, **options)
+
     def _adopt_tenant(self, scenario, tenant):
         name = scenario.tenant
         grant_administration(self._servers, f"{name}_")
@@ -44,14 +49,19 @@ class RestrictedFleet(DifferentialFleet):
         for (role,) in logins:
             assert supply_password(self._cluster, role, SOURCE, PASSWORD).returncode == 0
         super()._adopt_tenant(scenario, tenant)
-        for kind in ("types", "owner"):
+        for kind in ("types", "owner", "refresh"):
             self._cluster.run_json("tenant", "accept-difference", name, f"{kind}:*")
         spec = {"kind": "move", "tenant": name, "target": TARGET}
         plan = create_slow_request_client(self._cluster).send_request("POST", "/v1/preview", spec)
         self.announced_refusal = plan.get("blocked_reason")
 
 
-@pytest.fixture(scope="module", params=[(17, 17), (16, 18)], ids=["17-17", "16-18"])
+def list_differences(result):
+    """The target refreshes a materialized view, and the reference does not."""
+    return [line for line in result.differences if not VIEW_DIFFERENCE.match(line)]
+
+
+@pytest.fixture(scope="module", params=[(17, 17), (17, 18)], ids=["17-17", "17-18"])
 def fleet(request, create_shared_cluster):
     versions = dict(zip((SOURCE, TARGET), request.param, strict=True))
     versions[REFERENCE] = versions[SOURCE]
@@ -65,9 +75,17 @@ def fleet(request, create_shared_cluster):
     "seed", [*range(16), *range(FIRST_DISTURBED_SEED, FIRST_DISTURBED_SEED + 4)]
 )
 def test_moved_tenant_behaves_like_reference(fleet, seed):
-    generators = [generate_table, generate_table, *random.Random(seed).sample(GENERATORS, 3)]
-    result = fleet.check_seed(seed, generators)
-    assert result.differences == []
+    result = fleet.check_seed(seed)
+    assert list_differences(result) == []
     assert result.is_moved or EXPECTED_REFUSAL.search(fleet.announced_refusal or ""), (
         result.refusals
     )
+
+
+@pytest.mark.extended
+def test_staged_tenants_behave_like_their_references(fleet):
+    for result in fleet.check_staged_seeds(
+        [FIRST_DISTURBED_SEED + index for index in (10, 11, 12)]
+    ):
+        assert list_differences(result) == []
+        assert result.is_moved, result.refusals

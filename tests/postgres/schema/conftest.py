@@ -3,6 +3,7 @@ import contextlib
 import pytest
 
 from tenantshift.postgres.sql.server import PostgresServer
+from tenantshift.postgres.state.own_settings import OWN_SETTINGS_SCHEMA
 from tests.postgres.support.external_server import run_external_server
 
 
@@ -10,11 +11,13 @@ from tests.postgres.support.external_server import run_external_server
 def instance(request):
     with run_external_server(standby_count=0, major_version=request.param) as (primary,):
         primary.change_setting("fsync", "off")
+        with primary.connect() as connection:
+            connection.execute(f"CREATE SCHEMA tenantshift; {OWN_SETTINGS_SCHEMA}")
         yield primary
 
 
 class UnfencedServer(PostgresServer):
-    """A server without an agent's tables."""
+    """A server without an agent's generation."""
 
     async def check_generation(self, session):
         pass
