@@ -10,6 +10,7 @@ import contextlib
 import itertools
 import json
 import os
+import sys
 import tempfile
 import time
 from collections import Counter, defaultdict
@@ -126,7 +127,7 @@ class Benchmark:
     def _stop_source_at_handoff(self, cleanup: contextlib.ExitStack) -> str:
         """Returns the target of the stopped agent's oldest move. `cleanup` resumes that agent."""
         directory = self._failpoint_directory
-        agents = {p.find_process(): p.server for p in self._cluster.get_processes("db_server")}
+        servers = {item.find_process(): item.server for item in self._cluster.get_processes()}
         (directory / "arming").write_text("stop")
         (directory / "arming").rename(directory / HANDOFF_FAILPOINT)
         (marker,) = wait_until(lambda: [*directory.glob("*.hit.*")], "a move hands off", 600)
@@ -135,7 +136,7 @@ class Benchmark:
         wait_until(lambda: agent.status() == psutil.STATUS_STOPPED, "the source's agent stops")
         cleanup.callback(agent.resume)
         moves = retry_while_unavailable(lambda: self._admin.list_items("/v1/moves"))
-        moves = [move for move in moves if move["source"] == agents[agent]]
+        moves = [move for move in moves if move["source"] == servers[agent]]
         return min(moves, key=lambda m: (m["phase"] != "copying", m["started_at"]))["target"]
 
     def _start_fault(self, fault: str, repairs: contextlib.ExitStack) -> tuple[str, float]:
@@ -145,8 +146,7 @@ class Benchmark:
                 self._stop_source_at_handoff(cleanup) if is_target else self._choose_busy_server()
             )
             victims = list_victims(self._cluster, fault, server)
-            start_time = time.monotonic()
-            repairs.enter_context(inject_fault(fault, victims))
+            start_time = repairs.enter_context(inject_fault(fault, victims))
             return " ".join(map(str, victims)), start_time
 
     async def _wait_for_writes(self, start_time: float, timeout_seconds: float) -> None:
@@ -204,6 +204,7 @@ class Benchmark:
 def main() -> None:
     arguments = parse_arguments()
     enter_private_namespaces()
+    sys.setswitchinterval(0.0001)  # The clients would delay each system call of a fault by 5 ms.
     with tempfile.TemporaryDirectory() as failpoint_directory:
         fleet_keys = {
             "catalog": "etcd",

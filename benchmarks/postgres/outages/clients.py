@@ -1,7 +1,6 @@
 """Open-loop writers and idle sessions that use the gateways, and record every outcome."""
 
 import asyncio
-import bisect
 import itertools
 import random
 import time
@@ -66,10 +65,9 @@ class TenantClients:
         return next(reversed(self.acknowledgement_times.values()), 0) > start_time
 
     def compute_longest_gap(self, start_time: float) -> float:
-        """The first gap begins at the last write before `start_time`."""
-        times = [*self.acknowledgement_times.values(), time.monotonic()]
-        recent_times = times[max(0, bisect.bisect(times, start_time) - 1) :]
-        return max(later - earlier for earlier, later in itertools.pairwise(recent_times))
+        later_times = (at for at in self.acknowledgement_times.values() if at > start_time)
+        times = [start_time, *later_times, time.monotonic()]
+        return max(later - earlier for earlier, later in itertools.pairwise(times))
 
     def count_errors(self, start_time: float) -> Counter[str]:
         return Counter(sqlstate for at, _, sqlstate in self.errors if at > start_time)

@@ -49,18 +49,15 @@ def list_victims(cluster: LocalCluster, fault: str, server: str) -> list[Cluster
 
 
 @contextlib.contextmanager
-def inject_fault(fault: str, victims: Sequence[ClusterProcess]) -> Iterator[None]:
-    """A paused host's kernel still answers. A lost host's does not, and it returns by a restart."""
+def inject_fault(fault: str, victims: Sequence[ClusterProcess]) -> Iterator[float]:
+    """Yields the fault's time. A paused host's kernel still answers, and a lost host's does not."""
     with contextlib.ExitStack() as repairs:
         if fault.endswith("_lost"):
-            repairs.enter_context(lose_hosts(victims))
-        elif fault == "host_paused":
-            for victim in victims:
-                repairs.callback(victim.resume)
-            pause_hosts(victims)
-        else:
-            (victim,) = victims
-            repairs.callback(victim.start)
-            victim.pause()  # Otherwise its Patroni could release the lock.
+            yield repairs.enter_context(lose_hosts(victims))
+            return
+        for victim in victims:
+            repairs.callback(victim.resume if fault == "host_paused" else victim.start)
+        start_time = pause_hosts(victims)  # Otherwise a killed supervisor's Patroni would continue.
+        for victim in victims if fault == "primary_killed" else ():
             victim.kill_process_tree()
-        yield
+        yield start_time

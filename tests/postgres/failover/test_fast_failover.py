@@ -84,6 +84,7 @@ def test_lost_primary_is_replaced_once_before_its_lock_expires(
     primary, *standbys = instances
     read_logs = watch_logs(instances)
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    cluster.run_json("tenant", "pool-mode", tenant, "session")
     with check_writers(cluster, tenant) as writers, contextlib.ExitStack() as repairs:
         idle_session = repairs.enter_context(connect_to_tenant(cluster, tenant))
         idle_session.execute("SET app.marker = 'kept'")

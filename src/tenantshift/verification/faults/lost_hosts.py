@@ -1,10 +1,12 @@
 """Lost hosts of a fleet on one machine. Requires root and a private network namespace."""
 
 import contextlib
+import time
 from collections.abc import Iterator, Sequence
 
 import psutil
 
+from tenantshift.runtime.process_table import list_descendants
 from tenantshift.verification.cluster import LocalCluster
 from tenantshift.verification.faults.partitions import apply_filter_commands
 from tenantshift.verification.process import ClusterProcess
@@ -22,36 +24,47 @@ def list_zone_processes(cluster: LocalCluster, index: int) -> list[ClusterProces
     return [leader, *(item for item in others if item.name.endswith(f"-{index}"))]
 
 
-def pause_hosts(processes: Sequence[ClusterProcess], filter_commands: Sequence[str] = ()) -> None:
-    """Stops all of `processes` at one time. A search for descendants can take seconds."""
-    for child in [child for process in processes for child in process.list_process_tree()]:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            child.suspend()
+def _list_process_trees(processes: Sequence[ClusterProcess]) -> list[psutil.Process]:
+    roots = [root for process in processes if (root := process.find_process())]
+    return [*roots, *list_descendants(*roots)]
+
+
+def pause_hosts(processes: Sequence[ClusterProcess], filter_commands: Sequence[str] = ()) -> float:
+    """Stops all of `processes` at one time of the monotonic clock, and returns that time."""
+
+    def stop_processes(children: Sequence[psutil.Process]) -> None:
+        for child in children:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                child.suspend()
+
+    children, start_time = _list_process_trees(processes), time.monotonic()
+    stop_processes(children)
     if filter_commands:
         apply_filter_commands(*filter_commands)
-    for process in processes:
-        process.pause()
+    stop_processes(_list_process_trees(processes))  # One may have forked meanwhile.
+    return start_time
 
 
 @contextlib.contextmanager
-def lose_hosts(processes: Sequence[ClusterProcess], is_restarted: bool = True) -> Iterator[None]:
+def lose_hosts(processes: Sequence[ClusterProcess], is_restarted: bool = True) -> Iterator[float]:
     """Stops `processes` and drops their packets, so that no peer sees a closed connection.
 
     Afterwards they are restarted, as after a power loss, or else continue, as after a partition.
+    Yields the time of the loss.
     """
     with contextlib.ExitStack() as repairs:
         for process in processes:
             repairs.callback(process.start if is_restarted else process.resume)
-        pause_hosts(processes, _build_drop_rules(processes))
+        start_time = pause_hosts(processes, _build_drop_rules(processes))
         repairs.callback(apply_filter_commands, "delete table ip lost")
         for process in processes if is_restarted else ():
             repairs.callback(process.kill_process_tree)
-        yield
+        yield start_time
 
 
 def _build_drop_rules(processes: Sequence[ClusterProcess]) -> list[str]:
     """Another process can use the same ephemeral port for another destination."""
-    pids = {child.pid for process in processes for child in process.list_process_tree()}
+    pids = {child.pid for child in _list_process_trees(processes)}
     sockets = [item for item in psutil.net_connections("tcp4") if item.pid in pids and item.laddr]
     ports = ",".join({str(item.laddr[1]) for item in sockets if item.laddr and not item.raddr})
     pairs = ",".join({f"{s.laddr[1]} . {s.raddr[1]}" for s in sockets if s.laddr and s.raddr})
