@@ -85,6 +85,7 @@
 - [Rebuilding PostgreSQL servers without delaying other tenants](postgres-rebuild.md)
 - [Measuring a PostgreSQL tenant's load](postgres-load.md)
 - [Patroni, and primaries with an old disk](patroni.md)
+- [Failing over in seconds](fast-failover.md)
 - [Closed starts](closed-starts.md)
 - [Servers without a superuser](managed-servers.md)
 - [A crashed primary contributes its WAL, never unchecked pages](crashed-primary-wal.md)
@@ -92,6 +93,7 @@
 - [The gateway's control plane](gateway-control-plane.md)
 - [The gateway's data plane](gateway-data-plane.md)
 - [Moving a session to another backend](session-transfer.md)
+- [Sessions across a failover](sessions-across-failovers.md)
 - [Moving a tenant that always has a report open](long-reports.md)
 - [The connection budget](gateway-connection-budget.md)
 - [Throttling a tenant's writes](gateway-throttle.md)

@@ -28,7 +28,7 @@ primary commits again, the client gets it. If another primary is reported first,
 ## Transactions in flight
 
 The gateway keeps the unanswered requests of each backend, and reads them only when it ends. If they are inside a transaction block and none can leave it, nothing was committed,
-and the error is `40001`. Anything else, including PostgreSQL's own `57P01`, becomes `08006`.
+and the error is `40001`. Anything else becomes `08006`. That includes PostgreSQL's own `57P01`: in one of four switchovers without a gateway, a client got it for a row that was committed.
 
 | Rejected | Reason |
 |---|---|

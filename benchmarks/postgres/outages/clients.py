@@ -72,7 +72,7 @@ class TenantClients:
     def count_errors(self, start_time: float) -> Counter[str]:
         return Counter(sqlstate for at, _, sqlstate in self.errors if at > start_time)
 
-    async def check_rows(self) -> None:
+    async def check_rows(self, is_direct: bool = False) -> None:
         """Every acknowledged row must exist, and none whose error says that it was not applied."""
         expected = set(self.acknowledgement_times)
         refused = {row_id for _, row_id, code in self.errors if code in NOT_APPLIED_SQLSTATES}
@@ -80,7 +80,8 @@ class TenantClients:
             cursor = await connection.execute("SELECT array_agg(id) FROM probe")
             actual = set((await cursor.fetchone())[0])
         assert expected <= actual, f"acknowledged rows are lost: {sorted(expected - actual)}"
-        assert not refused & actual, f"refused rows exist: {sorted(refused & actual)}"
+        # PostgreSQL's own 57P01 can follow a commit.
+        assert is_direct or not refused & actual, f"refused rows exist: {sorted(refused & actual)}"
 
     async def open_idle_session(self) -> psycopg.AsyncConnection:
         connection = await self.connect()

@@ -149,7 +149,7 @@ async def measure_series(
         values = [await measure_promotion(patroni, clients, fault) for _ in runs]
         results[fault] = format_range(values, 1)
     writer.cancel()
-    await clients.check_rows()
+    await clients.check_rows(is_direct=patroni.hosts in conninfo)
     return results
 
 
