@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import json
 import re
+from collections import defaultdict
 
 import psycopg
 from psycopg.conninfo import make_conninfo
@@ -32,25 +33,22 @@ class ServerDirectory:
         directory = options.secrets_dir if options.addresses else cluster.state_directory
         passwords = json.loads((directory / "credentials.json").read_bytes())["passwords"]
         self._password = passwords["postgres"]
-        self._ports = json.loads((cluster.state_directory / "deployment.json").read_bytes())[
-            "ports"
-        ]
+        deployment = json.loads((cluster.state_directory / "deployment.json").read_bytes())
+        self._instances = defaultdict[str, list[tuple[str, int]]](list)
+        for key, host, port in sorted(
+            (key, host, port)
+            for host, ports in deployment["ports"].items()
+            for key, port in ports.items()
+        ):
+            if match := re.fullmatch(r"(.+)-postgres-\d+/sql", key):
+                self._instances[match[1]].append((host, port))
         if options.restricted_role:
-            self._ports["127.0.0.1"] |= {
-                f"{server}-postgres-{index}/sql": port
-                for server, ports in read_ports(options.directory).items()
-                for index, port in enumerate(ports)
-            }
+            for server, ports in read_ports(options.directory).items():
+                self._instances[server] = [("127.0.0.1", port) for port in ports]
 
     def list_instances(self, server: str) -> list[tuple[str, int]]:
         """The initial primary is first."""
-        instances = sorted(
-            (key, host, port)
-            for host, ports in self._ports.items()
-            for key, port in ports.items()
-            if re.fullmatch(rf"{re.escape(server)}-postgres-\d+/sql", key)
-        )
-        return [(host, port) for _, host, port in instances]
+        return self._instances[server]
 
     def get_conninfo(self, server: str, database: str = "postgres") -> str:
         """Returns the superuser's connection string for the primary of `server`."""
