@@ -147,23 +147,24 @@ class DifferentialFleet:
         self._restart_lock = threading.Lock()
 
     def check_staged_seeds(self, seeds):
-        """Move the tenants in one drain, which stages them. No other seed may run meanwhile.
-
-        A refused tenant would block the drain, so each that may be refused moves alone.
-        """
-        scenarios = [Scenario(seed, self._source_version, self._marker_directory) for seed in seeds]
-        results = [self.check_seed(item.seed) for item in scenarios if item.may_be_refused]
-        drained_seeds = [item.seed for item in scenarios if not item.may_be_refused]
-        return results + (self._check_drained_seeds(drained_seeds) if drained_seeds else [])
-
-    def _check_drained_seeds(self, seeds):
+        """Move all tenants in one drain, which stages them. No other seed may run meanwhile."""
         path = f"/v1/operations/{uuid.uuid4().hex}"
         spec = {"kind": "drain", "servers": [SOURCE]}
         barrier = threading.Barrier(len(seeds), lambda: self._send_request("PUT", path, spec))
 
         def run_drain(scenario):
             barrier.wait(DRAIN_TIMEOUT_SECONDS)
-            return self._wait_for_operation(path)
+            wait_until(has_drain_stopped, f"{path} ends", DRAIN_TIMEOUT_SECONDS)
+            if self._send_request("GET", f"/v1/tenants/{scenario.tenant}")["server"] == TARGET:
+                return None
+            return self._send_request("GET", path)["blocked_reason"] or "the drain has left it"
+
+        def has_drain_stopped():
+            """A refused tenant blocks the drain until it is deleted."""
+            operation = self._send_request("GET", path)
+            is_refused = "the database cannot move" in (operation["blocked_reason"] or "")
+            has_moves = self._cluster.create_admin_client().list_moves()
+            return operation["state"] in ("succeeded", "failed") or (is_refused and not has_moves)
 
         wait_until(lambda: not self._list_databases(TARGET), "the target is empty", 120)
         self._cluster.run_json("cordon", REFERENCE)
