@@ -150,6 +150,7 @@ class PostgresMeasurement:
             return None
         print_progress("planning a rebuild with --dry-run")
         plan = self._cluster.run_json(*self._list_rebuild_arguments(*servers), "--dry-run")
+        print_progress(f"measured rates: {plan.get('measured_rates')}")
         return plan.get("duration_seconds")
 
     def _list_rebuild_arguments(self, *servers: str) -> list[str]:
