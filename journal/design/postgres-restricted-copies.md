@@ -66,10 +66,10 @@ Only the user mappings' view replaced their catalog for both.
 
 ## Results
 
-Of the 68 object cases that an owner can create, 61 arrive identical, 7 of them after an acceptance of
-an extension's types. The dry run refuses the others: forced row security (2), a stale generated
-value, a role's parameter privileges, a role with an MD5 hash, and two materialized views that
-an acceptance would refresh.
+Of the 68 object cases that an owner can create, 62 arrive identical, 5 of them after an acceptance of
+an extension's types. One more does after an acceptance of its materialized view. The dry run refuses
+the others: forced row security (2), a stale generated value, a role's parameter privileges, and a
+materialized view that a refresh would change.
 
 One idle tenant with 600 tables, 2,100 indexes and 80 MB, between two restricted servers of version 17,
 on four cores of a heavily loaded machine, alternately:
@@ -86,3 +86,5 @@ The moves paused writes for 355, 268 and 432 ms.
 - Untrusted extensions are refused. Vendors let their administrator role create some, with patches that a stock server cannot simulate.
 - The login has the rights of all owners of one database. A move needs an acceptance if one of them reaches beyond it.
 - An interrupted first round starts over.
+- A round locks all of its changed tables at once, so thousands of them need a larger `max_locks_per_transaction`.
+- A superuser's source runs no restricted trial restore. Its dry run has only the catalog queries.

@@ -178,6 +178,20 @@ def test_interrupted_copy_is_resumed(servers, versions, server, strategy):
     pair.assert_equal_on_source_version(versions)
 
 
+@pytest.mark.parametrize(
+    ("statement", "expected"),
+    [
+        ("REVOKE EXECUTE ON FUNCTION crypt FROM PUBLIC", "crypt"),
+        ("GRANT SELECT (subconninfo) ON pg_subscription TO tenant_owner", "pg_subscription"),
+    ],
+)
+def test_dry_run_names_a_grant_that_needs_a_superuser(servers, layout, statement, expected):
+    if TARGET in layout[1]:
+        pytest.skip("a superuser repeats the grant")
+    case = f"-- setup\nCREATE EXTENSION pgcrypto\n-- superuser setup\n{statement}"
+    assert expected in RestrictedPair(servers, parse_case(case)).get_blocked_reason()
+
+
 def test_migration_during_the_move_arrives(servers, versions):
     pair = RestrictedPair(servers, parse_case(FOREIGN_KEYS))
     with pair.pause_before_freeze("stream") as operation_id:

@@ -109,6 +109,23 @@ UNION ALL SELECT format('only a superuser can store the setting %s', key),
         SELECT FROM pg_settings WHERE lower(name) = lower(key) AND context = 'user')
         AND key <> 'role'
 """
+# On a restricted source, a trial restore finds these. A vendor's own grants are on both servers.
+_SUPERUSER_GRANTS_QUERY = f"""
+SELECT format('only a superuser can repeat the grants on %s',
+        pg_describe_object(catalog, id, part)), 'undo them for the move'
+FROM (SELECT tableoid, oid, 0, proowner, proacl, 'f' FROM pg_proc WHERE proacl IS NOT NULL
+      UNION ALL SELECT tableoid, oid, 0, typowner, typacl, 'T' FROM pg_type WHERE typacl IS NOT NULL
+      UNION ALL SELECT tableoid, oid, 0, relowner, relacl, 'r' FROM pg_class
+      WHERE relacl IS NOT NULL
+      UNION ALL SELECT c.tableoid, oid, attnum, relowner, attacl, 'c'
+      FROM pg_attribute JOIN pg_class c ON oid = attrelid WHERE attacl IS NOT NULL
+) objects(catalog, id, part, owner, acl, kind)
+LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (catalog, id, part),
+    coalesce(initprivs, acldefault(kind::"char", owner)) initial
+WHERE owner IN {_SUPERUSERS}
+    AND (pg_identify_object(catalog, id, 0)).schema !~ '^(pg_temp|information_schema$)'
+    AND NOT (nullif(acl, '{{}}') @> initial AND nullif(acl, '{{}}') <@ initial)
+"""
 # A function of `weak` runs in a session that has the rights of `strong`. Those are more than the
 # tenant's if `strong` has server-wide rights, or owns something in another database.
 _SHARED_OWNERS_QUERY = f"""
@@ -170,6 +187,8 @@ async def find_read_blockers(session: SqlSession) -> list[Blocker]:
 async def find_restore_blockers(session: SqlSession) -> list[Blocker]:
     """Return what else prevents a move to such a server. `session` is on the source."""
     rows = await session.fetch_rows(_UNRESTORABLE_OBJECTS_QUERY)
+    if session.is_superuser:
+        rows += await session.fetch_rows(_SUPERUSER_GRANTS_QUERY)
     accepted_names = await read_accepted_differences(session)
     for query, kind, problem, condition in _DIFFERENCES:
         if session.major_version < 16:  # It has no SET option.

@@ -16,6 +16,8 @@ OID_MARGIN = 20_000
 OIDS_PER_FILE = 4
 MAX_SKIPPED_OID_COUNT = 1_000_000
 """About a second of work. Beyond it, a restore reserves the OIDs instead."""
+MAX_RESTRICTED_SKIP_COUNT = 200_000
+"""Each leaves dead rows in two catalogs. Beyond it, a reused OID ends the tenant's sessions."""
 LOOKAHEAD_OID_COUNT = 100_000
 """More than a server's restores use between two calls of `FormerOidMonitor.advance_counter`."""
 MAX_SKIPS_PER_CALL = 250_000
@@ -117,9 +119,11 @@ async def skip_former_oids(server: PostgresServer, oids: list[int], file_count: 
     Return False if that takes more than `MAX_SKIPPED_OID_COUNT`.
     """
     oids, skip_count, total_count = sorted(oids), 1, 0
+    is_superuser = server.capabilities.is_superuser
+    max_count = MAX_SKIPPED_OID_COUNT if is_superuser else MAX_RESTRICTED_SKIP_COUNT
     while oids and skip_count:
         total_count += skip_count
-        if total_count > MAX_SKIPPED_OID_COUNT:
+        if total_count > max_count:
             return False
         counter = await _take_oids(server, skip_count)
         skip_count = _find_unused_range(oids, counter, OIDS_PER_FILE * file_count) - counter
