@@ -40,7 +40,7 @@ from tenantshift.catalog.store import MAX_TRANSACTION_KEYS, Transaction, open_se
 from tenantshift.catalog.stores.remote import RemoteStore
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.launcher.state import StateDirectory
-from tenantshift.protocol.postgres import AGENT_COUNT
+from tenantshift.protocol.postgres import AGENT_COUNT, LEASE_ROLE
 from tenantshift.verification.cluster import LocalCluster, create_cluster_directory
 from tenantshift.verification.guards import summarize_durations
 from tenantshift.verification.polling import wait_until
@@ -105,7 +105,10 @@ def simulate_servers(servers: PostgresServers, counts: list[int]) -> Iterator[Te
         for name, count in zip(names, counts, strict=True)
     }
     region, profiles = read_region(cluster, REGION), dict.fromkeys(names, ServerProfile())
-    port = int(str(conninfo_to_dict(servers.get_conninfo("db-1"))["port"]).split(",")[0])
+    conninfo, password = servers.get_conninfo("db-1"), region.credentials.passwords[LEASE_ROLE]
+    with contextlib.suppress(psycopg.errors.DuplicateObject):  # A server with standbys has it.
+        execute_statements(conninfo, f"CREATE ROLE {LEASE_ROLE} LOGIN PASSWORD '{password}'")
+    port = int(str(conninfo_to_dict(conninfo)["port"]).split(",")[0])
     create_host = functools.partial(create_agent_host, postgres_port=port, profiles=profiles)
     with start_workers(create_host, region, names, WORKER_PROCESS_COUNT) as workers:
         testbed = Testbed(cluster, region, cluster.get_endpoints(), workers, tenants, profiles)

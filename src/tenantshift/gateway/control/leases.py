@@ -8,15 +8,21 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 
 import psycopg
 import structlog
 
 from tenantshift.concurrency.periodic import PeriodicTask
-from tenantshift.concurrency.tasks import gather_all
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.gateway.interface import get_boot_time
-from tenantshift.protocol.errors import TenantshiftError, UnavailableError
-from tenantshift.protocol.gateways import TIMELINE_QUERY, ConfirmPrimary, PrimaryIdentity
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.gateways import (
+    TIMELINE_QUERY,
+    ConfirmPrimary,
+    PrimaryConfirmation,
+    PrimaryIdentity,
+)
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.postgres import LEASE_ROLE, PRIMARY_LEASE_SECONDS
 from tenantshift.protocol.problems import Problem
@@ -40,6 +46,10 @@ MIN_REJECTION_COUNT = 2
 """Rejected logins in a row that are a problem. An agent sets the password after a first commit."""
 SUPERSEDED_SECONDS = 30.0
 """A primary gets no lease for this long after an agent has reported a later timeline."""
+MAX_CONCURRENT_LOGINS = 16
+"""Each takes a thread. In an overloaded gateway, all leases become overdue at once."""
+
+_login_slots = asyncio.Semaphore(MAX_CONCURRENT_LOGINS)
 
 logger = structlog.get_logger()
 
@@ -71,6 +81,9 @@ class PrimaryLease:
         self._direct_error: str | None = None
         self._rejection_count = 0
         self._next_login_check_time = 0.0
+        self._is_late = asyncio.Event()  # as of the latest round of requests
+        self.next_round = Wakeup()
+        """Notify it each `RENEWAL_INTERVAL_SECONDS`."""
 
     def set_timeline(self, timeline: int) -> None:
         """Require renewals from now on, if the primary has got its first standby."""
@@ -153,31 +166,36 @@ class PrimaryLease:
         """Ask both: during a partition, each may have a different primary."""
         endpoint = self._get_endpoint()
         request = ConfirmPrimary(server=endpoint.name, incarnation=endpoint.incarnation)
-        calls = [self._ask_agent(item, request) for item in endpoint.addresses if self._timeline]
-        await gather_all(
-            [asyncio.sleep(RENEWAL_INTERVAL_SECONDS), self._probe_if_overdue(), *calls]
-        )
-
-    async def _ask_agent(self, address: str, request: ConfirmPrimary) -> None:
         start_time = get_boot_time()
-        with contextlib.suppress(TenantshiftError):
-            reply = await self._network.call(address, request, AGENT_TIMEOUT_SECONDS)
-            primary = reply.host, reply.port, reply.timeline
-            own_primary = self._host, self._port, self._timeline
-            if reply.timeline > self._timeline:
-                if start_time > self._superseded_until:
-                    logger.warning("primary_superseded", server=request.server, successor=primary)
-                # The successor's wait began before this reply, so it ends before the lease would.
-                self.expiry = self.start_deadline = min(self.expiry, start_time)
-                self._superseded_until = get_boot_time() + SUPERSEDED_SECONDS
-            elif primary == own_primary and reply.age_seconds < math.inf:
-                self._database = reply.maintenance_database
-                self._extend(start_time - reply.age_seconds)
+        is_late = self.expiry - start_time < PRIMARY_LEASE_SECONDS - PROBE_AGE_SECONDS
+        (self._is_late.set if is_late else self._is_late.clear)()
+        for address in endpoint.addresses if self._timeline else ():
+            call = asyncio.ensure_future(
+                self._network.call(address, request, AGENT_TIMEOUT_SECONDS)
+            )
+            call.add_done_callback(partial(self._apply_reply, start_time))
+        await self._probe_if_overdue()
+        await self.next_round.wait(2 * RENEWAL_INTERVAL_SECONDS)
+
+    def _apply_reply(self, start_time: float, call: asyncio.Future[PrimaryConfirmation]) -> None:
+        if call.cancelled() or call.exception() or self._is_closed:
+            return
+        reply = call.result()
+        primary = reply.host, reply.port, reply.timeline
+        if reply.timeline > self._timeline:
+            if start_time > self._superseded_until:
+                server = self._get_endpoint().name
+                logger.warning("primary_superseded", server=server, successor=primary)
+            # The successor's wait began before this reply, so it ends before the lease would.
+            self.expiry = self.start_deadline = min(self.expiry, start_time)
+            self._superseded_until = get_boot_time() + SUPERSEDED_SECONDS
+        elif primary == (self._host, self._port, self._timeline) and reply.age_seconds < math.inf:
+            self._database = reply.maintenance_database
+            self._extend(start_time - reply.age_seconds)
 
     async def _renew_directly(self) -> None:
         """Keep clients served while no agent answers."""
-        if not self._timeline:
-            return
+        await self._is_late.wait()
         renewed_at = max(self.expiry - PRIMARY_LEASE_SECONDS, self._required_since)
         if get_boot_time() - renewed_at > DIRECT_RENEWAL_AGE_SECONDS:
             try:
@@ -217,11 +235,12 @@ class PrimaryLease:
             self._next_login_check_time = get_boot_time() + LOGIN_CHECK_INTERVAL_SECONDS
 
     async def _connect(self) -> Connection:
-        return await open_connection(
-            host=self._host,
-            port=self._port,
-            dbname=self._database,
-            tcp_user_timeout=5000,
-            **NETWORK_TIMEOUTS,
-            **self._get_parameters(),
-        )
+        async with _login_slots:
+            return await open_connection(
+                host=self._host,
+                port=self._port,
+                dbname=self._database,
+                tcp_user_timeout=5000,
+                **NETWORK_TIMEOUTS,
+                **self._get_parameters(),
+            )

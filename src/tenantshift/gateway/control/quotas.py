@@ -21,7 +21,8 @@ from tenantshift.protocol.types import ServerEndpoint
 
 PROCESS_ID = time.time_ns()
 """Distinguishes the processes that serve one address, one after another or during a restart."""
-RENEWAL_INTERVAL_SECONDS = 0.5
+MAX_RENEWAL_INTERVAL_SECONDS = 1.0
+"""Each round of requests to the server also starts a renewal."""
 MIN_RENEWAL_INTERVAL_SECONDS = 0.1
 RENEWAL_TIMEOUT_SECONDS = 1.5
 
@@ -43,12 +44,13 @@ class QuotaRenewer:
         self._get_endpoint = get_endpoint
         self._call_agent = call_agent
         self._wakeup = Wakeup()
+        self._next_renewal_time = 0.0
         self.quota = ConnectionQuota(request_renewal=self._wakeup.notify)
 
     def build_task(self) -> PeriodicTask:
         return PeriodicTask(
             f"renewing the connection quota of {self._primary.host}:{self._primary.port}",
-            RENEWAL_INTERVAL_SECONDS - MIN_RENEWAL_INTERVAL_SECONDS,
+            MAX_RENEWAL_INTERVAL_SECONDS,
             self._renew_quota,
             runs_at_start=True,
             wakeup=self._wakeup,
@@ -59,6 +61,8 @@ class QuotaRenewer:
         quota.is_closed, quota.reserved_count, quota.expiry = True, 0, 0.0
 
     async def _renew_quota(self) -> None:
+        if (delay_seconds := self._next_renewal_time - get_boot_time()) > 0:
+            await asyncio.sleep(delay_seconds)
         quota, endpoint, start_time = self.quota, self._get_endpoint(), get_boot_time()
         usage = quota.user.measure_usage() if quota.user else BackendUsage()
         request = RenewQuota(
@@ -81,4 +85,4 @@ class QuotaRenewer:
             quota.expiry = start_time + grant.duration_seconds
             if quota.user:
                 quota.user.serve_waiters()
-        await asyncio.sleep(MIN_RENEWAL_INTERVAL_SECONDS)
+        self._next_renewal_time = get_boot_time() + MIN_RENEWAL_INTERVAL_SECONDS

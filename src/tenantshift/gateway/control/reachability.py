@@ -1,5 +1,6 @@
 """Finds out whether this host can connect to a primary. An agent may renew its lease regardless."""
 
+import asyncio
 import math
 from collections.abc import Iterator
 
@@ -56,13 +57,14 @@ class ReachabilityProbe:
 
     async def probe_if_due(self) -> None:
         """A refused connection means a stopped server, which `status` already reports."""
-        if get_boot_time() - self._succeeded_at > PROBE_INTERVAL_SECONDS:
-            try:
-                await self.connect()
-            except ConnectionRefusedError:
-                self._failure_count = 0
-            except OSError:
-                self._failure_count += 1
+        while (seconds := self._succeeded_at + PROBE_INTERVAL_SECONDS - get_boot_time()) > 0:
+            await asyncio.sleep(seconds)
+        try:
+            await self.connect()
+        except ConnectionRefusedError:
+            self._failure_count = 0
+        except OSError:
+            self._failure_count += 1
 
     def describe_failure(self) -> str:
         return f"cannot connect to {self._server} at {self._host}:{self._port}"

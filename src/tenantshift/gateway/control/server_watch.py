@@ -5,10 +5,12 @@ import contextlib
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from enum import Enum, auto
+from functools import partial
 from typing import Protocol
 
 from tenantshift.concurrency.periodic import PeriodicTask, run_periodic_tasks
 from tenantshift.concurrency.supervision import TaskSupervisor
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.gateway.control.leases import PrimaryLease
 from tenantshift.gateway.control.quotas import PROCESS_ID, QuotaRenewer
 from tenantshift.gateway.control.reachability import RETRY_INTERVAL_SECONDS, ReachabilityProbe
@@ -91,8 +93,22 @@ class WatchedPrimary:
         tasks = [probing, self.quotas.build_task(), self.standby_leases.build_task()]
         tasks += self.lease.list_tasks()
         self._task = asyncio.create_task(run_periodic_tasks(context.supervisor, tasks))
+        self._start_polls = watch.next_round.notify
+        self._schedule_round()
+
+    def _schedule_round(self) -> None:
+        loop = asyncio.get_running_loop()
+        self._timer = loop.call_later(WATCH_INTERVAL_SECONDS, self._start_round)
+
+    def _start_round(self) -> None:
+        """Requests that start together share one write to each agent, and one wake-up."""
+        self._schedule_round()
+        self._start_polls()
+        self.lease.next_round.notify()
+        self.quotas.quota.request_renewal()
 
     def close(self) -> None:
+        self._timer.cancel()
         self._task.cancel()
         self.lease.close()
         self.quotas.close()
@@ -119,7 +135,8 @@ class ServerWatch:
         self.used_at = 0.0
         self._client = ServerClient(context.network)
         self._serving_address: str | None = None
-        self._polls: dict[str, asyncio.Task[None]] = {}  # by address
+        self._polls: dict[str, asyncio.Future[WatchReply]] = {}  # by address
+        self.next_round = Wakeup()
         self._results: dict[str, _PollResult] = {}  # by address, since the last examination
         self._inactive_counts: dict[str, int] = {}  # by tenant, of consecutive polls
         self._earlier_primary: tuple[str, PrimaryIdentity] | None = None
@@ -128,8 +145,9 @@ class ServerWatch:
         self._task = asyncio.create_task(polling)
 
     def close(self) -> None:
-        for task in (self._task, *self._polls.values()):
-            task.cancel()
+        self._task.cancel()
+        for poll in self._polls.values():
+            poll.cancel()
         if self.primary:
             self.primary.close()
 
@@ -211,26 +229,31 @@ class ServerWatch:
             await self._examine_results({item: results[item] for item in endpoint.addresses})
         request = self._build_request()
         for address in set(endpoint.addresses) - self._polls.keys():
-            self._polls[address] = asyncio.create_task(self._poll_agent(request, address))
-        await asyncio.sleep(OUTAGE_INTERVAL_SECONDS)
-        if self._serving_address:
-            await asyncio.sleep(WATCH_INTERVAL_SECONDS - OUTAGE_INTERVAL_SECONDS)
+            self._polls[address] = self._context.network.call(
+                address, request, REPLY_TIMEOUT_SECONDS
+            )
+            self._polls[address].add_done_callback(partial(self._finish_poll, request, address))
+        await self.next_round.wait(None if self._serving_address else OUTAGE_INTERVAL_SECONDS)
 
-    async def _poll_agent(self, request: WatchCopies, address: str) -> None:
+    def _finish_poll(
+        self, request: WatchCopies, address: str, poll: asyncio.Future[WatchReply]
+    ) -> None:
         result: _PollResult
-        try:
-            reply = await self._context.network.call(address, request, REPLY_TIMEOUT_SECONDS)
-        except TenantshiftError as error:
+        del self._polls[address]
+        if poll.cancelled():
+            return
+        if error := poll.exception():
             result = _Answer.DEFERS if isinstance(error, NotPrimaryError) else _Answer.NONE
+        elif self._task.cancelling():
+            return
         else:
-            result = self._apply_reply(request, reply)
-        finally:
-            del self._polls[address]
+            result = self._apply_reply(request, poll.result())
         self._results[address] = result
         if result is _Answer.SERVES:
             self._serving_address = address
         elif self._serving_address == address:
             self._serving_address = None
+            self.next_round.notify()
 
     def _apply_reply(self, request: WatchCopies, reply: WatchReply) -> _PollResult:
         try:

@@ -120,6 +120,8 @@ class StandbyLeases:
             lease.close()
 
     async def _renew(self) -> None:
+        while not self._leases:
+            await self._wakeup.wait()
         busy_leases = {item for item in self._leases if item.readers.has_open_transaction(item)}
         for lease in self._leases - busy_leases:
             if not lease.readers.is_current(lease):
