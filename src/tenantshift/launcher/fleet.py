@@ -283,7 +283,7 @@ class ServerConfig(ServerDefaults, frozen=True, kw_only=True):
     connection_string: Annotated[
         str | None,
         describe_key(
-            "An existing PostgreSQL server: a libpq string for a superuser, without the password."
+            "An existing PostgreSQL server: a libpq string for the agents, without the password."
         ),
     ] = None
 
