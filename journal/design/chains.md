@@ -30,37 +30,62 @@ turn `fsync` on and pace the one copy that determines the chain's duration.
 
 ## How many chains
 
-A chain without a spare costs a drain into busy servers at its start and a refill at its end, about
-two servers' moves. So a campaign runs one chain for each spare, and makes more only up to one for each
-20 servers. Without any spare it makes as many as it ran drains before, at least three if the hosts allow it.
-Making only one was the first idea. With a 30-minute hook, nothing would overlap with a conversion,
-so it would be slower than no staging at all (calculated, not run).
+A chain without a spare costs a drain into busy servers at its start and a refill at its end, about two servers' moves. The first version ran one chain for each spare,
+and made more only up to one for each 20 servers. One spare then gave one chain, and was twice as slow as none, which gave three. Now a campaign makes as many chains as it would without
+spares. From 100 servers on, that is one for each 10, as far as `--max-unavailable` conversions can keep up with them at the measured rates. More would only wait, and add moves.
 
-Modelled with `python -m benchmarks.planner.chains`: the real planner in virtual time, 1,500 tenants
-per server in 40 groups, one seed. It assumes the prototype's rates, which the product has not reached:
-1.8 staged tenants/s, 0.45 s per cutover, and 0.29 tenants/s into a busy server. Both columns have the
-new default number of drains.
+The lower bound is `max(N * (0.7 f + c) / H, N * c / U)`, for N servers with H servers' free capacity, a fill time f, a conversion time c and `--max-unavailable` U.
 
-| Servers, file use, hook, `--max-unavailable` | Chains: hours, moves per tenant | Without staging | Bound, hours |
-|---|---|---|---|
-| 20 and a spare, 70%, 60 s, 1 | 8.7, 1.00 | 11.4, 1.15 | 0.9 |
-| 20, 70%, 60 s, 1 | 3.9, 1.20 | 11.1, 1.22 | 1.0 |
-| 167, 95%, 30 min, 10 | 20.5, 1.09 | 44.1, 1.09 | 15.9 |
-| 167, 90%, 30 min, 10 | 13.0, 1.11 | 28.3, 1.11 | 8.3 |
-| The same with 16, and `--max-draining 16` | 10.9, 1.14 | 24.4, 1.14 | 7.9 |
-| 167, 90%, 2 s, 1 | 8.7, 1.07 | 30.3, 1.07 | 2.9 |
+Modelled with `python -m benchmarks.planner.chains`: the real planner in virtual time, with 1,500 tenants per server and one seed. It assumes the prototype's rates, which the product has not reached:
+1.8 staged tenants/s, 0.45 s per cutover, and 0.29 tenants/s into a busy server. The earlier version was modelled with 40 groups of tenants on equally full servers, which is easier.
 
-The first two rows show the trade-off: one spare gives one chain and the fewest moves, and is slower
-than three chains made from free capacity. `--max-draining 3` gives both. The bound assumes that a
-server is half empty while it drains or fills. A staged tenant occupies both servers throughout, so
-chains cannot reach it, least of all with a short hook.
+| Servers, file use, hook, U | Earlier: hours, moves per tenant | Now | Times the bound | Earlier, without staging |
+|---|---|---|---|---|
+| 20 and a spare, 70%, 60 s, 1 | 8.7, 1.00 | 3.9, 1.15 | | 11.4, 1.15 |
+| 20, 70%, 60 s, 1 | 3.9, 1.20 | 4.3, 1.21 | | 11.1, 1.22 |
+| 167, 98%, 30 min, 10 | | 52.8, 1.02 | 1.33 | |
+| 167, 95%, 30 min, 10 | 20.5, 1.09 | 23.4, 1.06 | 1.47 | 44.1, 1.09 |
+| 167, 90%, 30 min, 3 | | 29.2, 1.09 | 1.05 | |
+| 167, 90%, 30 min, 10 | 13.0, 1.11 | 12.3, 1.13 | 1.47 | 28.3, 1.11 |
+| 167, 90%, 30 min, 16 | | 12.3, 1.13 | **1.55** | |
+| 167, 90%, 2 s, 1 | 8.7, 1.07 | 6.3, 1.13 | **2.14** | 30.3, 1.07 |
+| 167 and 11 spares, 97%, 30 min, 16 | | 11.4, 1.03 | 1.38 | |
+| 167 and 11 spares, 97%, 2 s, 1 | | 5.3, 1.03 | **1.73** | |
+| 1,000, 95%, 30 min, 50 | No result | 21.6, 1.07 | 1.36 | |
 
-The model has no result for 1,000 servers at 95%. With 40 groups per server, a group is larger than a server's
-free capacity during the campaign, and the planner spent its time on evictions. With 300 groups, it did not finish
-in five minutes on a loaded machine. With 20 further empty servers and 40 groups, it took 19.5 h at 1.06 moves per tenant.
+The row at 95% became slower on purpose. Drains within `--max-unavailable` could fill every server to 100% of its budget, for the whole campaign; with that rule the new model takes 20.5 h too.
+A large campaign now keeps a tenth of the free capacity for growth. A quarter, as extra drains kept before, would allow only 13 chains at 90%, instead of 15.
+
+**Chains cannot reach 1.5 times the bound with a short hook.** The bound assumes that a server is half empty while it drains or fills, but a staged tenant occupies both servers throughout, which alone is a factor of 1.43.
+The capacity for growth adds 1.11, and the made chains' extra moves most of the rest. The 1.55 is a matter of rounding: 152 servers need 11 waves of 15 chains, and the last has two servers.
+
+Two further changes belong to this:
+
+- A target may become as full as its source. It had stopped at 98%, so each drain of a nearly full region sent its last tenants to servers that were as full.
+- With spares, no server was refilled before the last conversion had ended, because it was not known which would stay empty. Now the last ones to return do, and the others are refilled meanwhile.
 
 With 8 tenants of 1 TB among the 167 servers, starting their servers right after the first drains took
-14.6 h instead of 15.2. Within a drain, the largest tenant already started first.
+14.6 h instead of 15.2. Within a drain, the largest tenant already started first. Now it also cuts over first, because its catch-up reads all of its rows.
+
+## The orchestrator in a large region
+
+With 1,000 servers and 68,000 staged moves injected into a simulated orchestrator's mirror, a planning snapshot took 0.1 s of CPU time. A plan was given up after a minute if any server of the region had changed,
+which is always true there, so 45 chains would have taken a snapshot every 1.3 s. A plan whose remaining moves all go to staging targets is now kept, which leaves a few snapshots for each server.
+The real orchestrator converted 100 simulated servers with 4,000 tenants in 8 chains, with 1.19 moves per tenant and no rollback. It has not run 1,000.
+
+## Overlapping the phases
+
+The source is 69% idle while its target stages, and the target 72% during the cutovers. The guess was that polling intervals and settle times separated the phases. In a run with 24 tenants per server
+on one machine, the gaps after the staging, the last cutover and the conversion were 0.4 to 2.9 s (with the sync), 0.1 s and 0.2 s, of 23 s. On separate machines each was under 1.5 s. So nothing was changed there.
+
+| Overlap | Why not |
+|---|---|
+| Cutovers while the last tenants are copied | The first cutover needs `fsync` on, and its tenant then needs pacing. Copies into a busy server run at a third of the rate, or less. |
+| Catch-ups during the sync | It saves at most the sync's 1 to 5 s, and the target would have to refuse their prepares meanwhile. |
+| The next source's copies during a conversion | The only empty server is the one that converts. Another target means a second move, which is what a made chain does. |
+| One target from several sources, so that their cutovers run in parallel | Each source then stays partly full for longer, which wastes the capacity that limits the chains. Calculated, a cycle would shrink by 15% at best. |
+
+Chains overlap with each other, so the idle cores are used by running more of them.
 
 ## What happens to the spare
 
@@ -78,7 +103,7 @@ server is no chain.
 
 The final refill has margins inside the 10% band, for noise in the measured load. After a chain, it
 started three moves in a fleet that was balanced to 0%. A campaign with spares now skips it if the
-fleet is balanced.
+fleet is balanced, and otherwise plans without those margins.
 
 ## How many cutovers at once
 

@@ -18,3 +18,18 @@ Each leading agent reports its host's cores. The scheduler gives the servers of 
 | One count for copies and cutovers | The scheduler refills a free slot at once, so staged tenants would wait for every other chain's copies. A cutover counts only other cutovers. |
 
 A server that is alone on its host keeps only its own limits, unless `max_moves_per_host` is set. The default is at least 16, which is one server's outbound limit.
+
+## Measurement
+
+Ten real PostgreSQL servers of 16 empty tenants were drained onto ten others, without traffic. All 20 servers, their 40 agents and the control plane shared two cores, so their idle cost took a large part.
+Each row is one run, which was stopped after 133 s.
+
+| Limit | Other work on those cores | Finished, of 160 | Rolled back | Longest write pause, s |
+|---|---|---|---|---|
+| 16, the default | Little | 75 | 0 | 5.2 |
+| None | A test suite | **0** | 0 | |
+| 16 | A test suite | 18 | 0 | 5.1 |
+| 8 | A test suite | 12 | 0 | 4.3 |
+
+The suite's load varied, so the last two rows do not rank their limits. The limit keeps moves finishing, but does not keep the write pause short on a saturated host.
+One such drain in a fleet of two servers finished its 16 moves in 19 s, beside the suite. Whether the throughput is flat between 16 and 160 offered moves in one fleet was not measured; the same 16 run in both cases.
