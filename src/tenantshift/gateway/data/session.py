@@ -1,35 +1,20 @@
-"""A client's connection: the relay of its requests, and when each may start a transaction."""
+"""A client's connection: its backend, and when it may start a transaction."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
 
 from tenantshift.gateway.data.acquisition import acquire_backend, convert_error, recycle_backend
-from tenantshift.gateway.data.backend import ABANDONED_STATEMENT_SECONDS, BARRIER, Backend
+from tenantshift.gateway.data.backend import ABANDONED_STATEMENT_SECONDS, Backend
 from tenantshift.gateway.data.connection import MAX_SLICE_BYTES, Connection
 from tenantshift.gateway.data.context import Context
 from tenantshift.gateway.data.errors import BackendError, FatalError, ProtocolError, SqlState
 from tenantshift.gateway.data.login import Login
 from tenantshift.gateway.data.messages import (
     BACKEND_KEY,
-    BIND,
-    CLOSE,
-    CLOSE_COMPLETE,
-    COPY_DATA,
-    COPY_DONE,
-    COPY_FAIL,
-    DESCRIBE,
-    EXECUTE,
-    FLUSH,
-    FUNCTION_CALL,
     HEADER_BYTES,
-    MAX_REQUEST_LENGTHS,
-    PARSE,
-    QUERY,
     READY_WHILE_IDLE,
     STATUS_IDLE,
-    SYNC,
     SYNC_MESSAGE,
-    TERMINATE,
     AuthenticationCode,
     build_authentication,
     build_error,
@@ -39,19 +24,18 @@ from tenantshift.gateway.data.messages import (
 from tenantshift.gateway.data.parameters import SessionParameters
 from tenantshift.gateway.data.pools import BURST_GAP_SECONDS, Pool
 from tenantshift.gateway.data.primary_loss import (
-    MAX_UNANSWERED_WRITE_COUNT,
     build_loss_error,
     can_fail_over,
     can_outlast_backend,
 )
 from tenantshift.gateway.data.relation_oids import RelationOids
+from tenantshift.gateway.data.request_relay import BATCH_END_KINDS, relay_requests
 from tenantshift.gateway.data.session_state import SessionState
 from tenantshift.gateway.data.standby_reads import StandbyReads
-from tenantshift.gateway.data.statements import MAX_STATEMENT_BYTES, StatementRegistry
+from tenantshift.gateway.data.statements import StatementRegistry
 from tenantshift.gateway.data.tenant import Tenant
 from tenantshift.gateway.data.transfer import (
     LISTEN_OBSTACLE,
-    end_prologue,
     read_session_state,
     repeat_prologue,
 )
@@ -59,19 +43,8 @@ from tenantshift.gateway.interface import TenantTarget, get_boot_time
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.gateways import PoolMode
 
-PREFIX_BYTES = 16 << 10
-"""A longer message is streamed once this much of it has arrived."""
 TWO_PHASE_COMMIT_SECONDS = 0.5
 """A pause waits this long after `PREPARE TRANSACTION` for the session's next statement."""
-
-_BATCH_END_KINDS = frozenset((QUERY, SYNC, FUNCTION_CALL))
-_SIMPLE_KINDS = frozenset((QUERY, FUNCTION_CALL))
-_TEXT_KINDS = frozenset((QUERY, PARSE, FUNCTION_CALL))
-_COPY_KINDS = frozenset((COPY_DATA, COPY_DONE, COPY_FAIL))
-_EXECUTION = build_message(EXECUTE, bytes(5)) + SYNC_MESSAGE
-_USUAL_ENDINGS = (build_message(DESCRIBE, b"P\0") + _EXECUTION, _EXECUTION)
-"""Drivers end a batch with these. Only the Sync changes the gateway's state."""
-_MAX_ENDING_BYTES = len(_USUAL_ENDINGS[0])
 
 
 class Session(Connection):
@@ -83,10 +56,10 @@ class Session(Connection):
 
     __slots__ = (
         "_epoch", "_is_ended", "_is_in_burst", "_is_relaying", "_on_closed", "_on_connected",
-        "_pool", "_probed_at", "_register_cancel_key", "_released_at", "_stalled_since", "backend",
-        "cancel_key", "context", "exchange", "held_since", "is_admitted", "is_greeted", "is_pinned",
+        "_pool", "_probed_at", "_register_cancel_key", "_released_at", "backend", "cancel_key",
+        "context", "exchange", "held_since", "is_admitted", "is_greeted", "is_pinned",
         "last_backend", "login", "obstacle", "parameters", "prepared_at", "prologue",
-        "relation_oids", "standby_reads", "state", "statements", "task", "tenant",
+        "relation_oids", "stalled_since", "standby_reads", "state", "statements", "task", "tenant",
         "transaction_started_at", "wait_reason",
     )  # fmt: skip
 
@@ -124,7 +97,7 @@ class Session(Connection):
         self.held_since: float | None = None
         """When the login or the next transaction began to wait."""
         self.wait_reason = ""
-        self._stalled_since: float | None = None  # the last input, if a message is incomplete
+        self.stalled_since: float | None = None  # the last input, if a message is incomplete
         self._epoch = 0  # of the copy that the client has used last
         self._is_relaying = self._is_ended = False
         self._on_connected, self._on_closed = on_connected, on_closed
@@ -203,7 +176,7 @@ class Session(Connection):
         if not self.is_reading:
             self.update_reading()
 
-    def _release_idle_backend(self, backend: Backend) -> None:
+    def release_idle_backend(self, backend: Backend) -> None:
         if not self.is_pinned and backend.is_reusable():
             if not self.statements.is_complete:
                 self.is_pinned = True
@@ -230,7 +203,7 @@ class Session(Connection):
         The task's result says whether it has. The session takes the backend again if it is still
         there at its next transaction.
         """
-        return self._start_exchange(lambda backend: self._probe_backend(backend, is_moving))
+        return self.start_exchange(lambda backend: self._probe_backend(backend, is_moving))
 
     def save_state(self, now: float) -> None:
         """Read the state of an idle session if it may have changed, and keep the backend."""
@@ -244,7 +217,7 @@ class Session(Connection):
             return
         is_usable = backend.target.lease.start_deadline > now
         if is_usable and self.is_reclaimable() and state.start_save(backend, now):
-            self._start_exchange(probe_and_keep)
+            self.start_exchange(probe_and_keep)
 
     async def _probe_backend(self, backend: Backend, is_moving: bool) -> bool:
         """Return whether all of the session's state has been read, and can be carried."""
@@ -279,7 +252,7 @@ class Session(Connection):
             self._probed_at = (-1, False)
             return True
 
-        return self._start_exchange(synchronize, is_last=True)
+        return self.start_exchange(synchronize, is_last=True)
 
     def connect_backend(self) -> asyncio.Task[None] | None:
         """Start to get a backend, although no request needs one."""
@@ -287,7 +260,7 @@ class Session(Connection):
             self.task = self.context.start_task(self._wait_for_backend())
         return self.task
 
-    def _start_exchange(
+    def start_exchange(
         self, action: Callable[[Backend], Awaitable[bool]], is_last: bool = False
     ) -> asyncio.Task[bool]:
         """Hold the client while `action` uses its backend, which a True result releases."""
@@ -320,7 +293,7 @@ class Session(Connection):
             backend.flush_replies()
         self.continue_requests()
         if self.backend:
-            self._release_idle_backend(self.backend)
+            self.release_idle_backend(self.backend)
         return is_released
 
     def build_departure_error(self) -> FatalError:
@@ -406,11 +379,11 @@ class Session(Connection):
             reason = "a cutover has paused it" if self.tenant.is_paused else self.wait_reason
             error = TimeoutError(f"{reason} (queue_timeout_s={settings.queue_timeout_s:g})")
             self.end_with_error(convert_error(self.tenant.name, error))
-        elif self._stalled_since is not None:
+        elif self.stalled_since is not None:
             # libpq sends the data of a COPY in blocks that end within a message.
             if not self.is_reading or (self.backend and self.backend.is_copy_in):
-                self._stalled_since = now
-            elif now - self._stalled_since > settings.stall_timeout_s:
+                self.stalled_since = now
+            elif now - self.stalled_since > settings.stall_timeout_s:
                 message = f"incomplete message (stall_timeout_s={settings.stall_timeout_s:g})"
                 self.end_with_error(ProtocolError(message))
 
@@ -418,10 +391,10 @@ class Session(Connection):
         """Fail the statement that waits for a backend, a lease or the end of a pause."""
         error = FatalError(SqlState.QUERY_CANCELED, "canceling statement due to user request")
         offset, kind, length = 0, 0, 4
-        while kind not in _BATCH_END_KINDS and offset + HEADER_BYTES <= len(self.buffer):
+        while kind not in BATCH_END_KINDS and offset + HEADER_BYTES <= len(self.buffer):
             kind, length = unpack_header(self.buffer, offset)
             offset += max(length, 4) + 1
-        if kind not in _BATCH_END_KINDS or offset > len(self.buffer) or self.prologue:
+        if kind not in BATCH_END_KINDS or offset > len(self.buffer) or self.prologue:
             self.end_with_error(error)
             return
         del self.buffer[:offset]
@@ -439,10 +412,10 @@ class Session(Connection):
         if len(data) > MAX_SLICE_BYTES:
             self.receive_in_slices(data)
         elif self._is_relaying and self.is_greeted and not self.buffer:
-            self._relay_requests(data)
+            relay_requests(self, data)
         elif not self._is_ended:
             self.store_input(data)
-            self._stalled_since = self._stalled_since and get_boot_time()
+            self.stalled_since = self.stalled_since and get_boot_time()
             self.continue_requests()
 
     def continue_requests(self) -> None:
@@ -452,144 +425,16 @@ class Session(Connection):
         if not self.is_greeted:
             self._hold_transaction(is_waiting=not self.tenant.is_paused or self.is_admitted)
         elif self.buffer and len(self.buffer) >= self.required_bytes:
-            self._relay_requests(self.take_buffer())
+            relay_requests(self, self.take_buffer())
         self.update_reading()
 
     def continue_after_replies(self, backend: Backend) -> None:
         if self.buffer:
             self.continue_requests()
         if not self.is_pinned and self.backend is backend:
-            self._release_idle_backend(backend)
+            self.release_idle_backend(backend)
 
-    def _relay_requests(self, data: bytes) -> None:
-        backend, statements = self.backend, self.statements
-        scanner = self.state and self.state.scanner
-        size, start = len(data), 0
-        parts: list[bytes] = []
-        offset, failure, probe = 0, None, b""
-        if backend:
-            offset, backend.unsent_bytes = backend.unsent_bytes, 0
-            if offset and scanner and scanner.stream_tail:
-                scanner.scan_part(data[:offset], is_last=offset <= size)
-        is_held = is_terminated = False
-        try:
-            while offset + HEADER_BYTES <= size:
-                kind, length = unpack_header(data, offset)
-                if not 4 <= length <= MAX_REQUEST_LENGTHS[kind]:
-                    raise ProtocolError(f"invalid message of type {kind} and length {length}")
-                end = offset + length + 1
-                if end > size:
-                    is_text = kind == PARSE or (kind == QUERY and scanner)
-                    is_recorded = is_text and length < MAX_STATEMENT_BYTES
-                    required_bytes = length + 1 if is_recorded else min(length + 1, PREFIX_BYTES)
-                    if size - offset < required_bytes:
-                        self.required_bytes = required_bytes
-                        break
-                if is_terminated := kind == TERMINATE:
-                    break
-                if backend is None or not backend.is_batch_open or backend.is_count_uncertain:
-                    is_report = self.tenant.reports is not None and self._hold_report(data, offset)
-                    if is_held := is_report or not self._admit_request(kind):
-                        break
-                    backend, scanner = self.backend, self.state and self.state.scanner
-                assert backend
-                if backend.is_copy_in or backend.is_count_uncertain:
-                    replacement = _follow_copy(backend, kind, data, offset, end)
-                    if replacement is not None:
-                        parts += data[start:offset], replacement
-                        start = end
-                    offset = end
-                    continue
-                if backend.is_batch_open and kind in _SIMPLE_KINDS:
-                    if is_held := not backend.has_known_outcome():
-                        probe = backend.start_probe()
-                        break
-                    if backend.has_failed:  # The server skips it, and sends no ReadyForQuery.
-                        offset = end
-                        continue
-                if scanner:
-                    if kind in _TEXT_KINDS:
-                        body = data[offset + HEADER_BYTES : end]
-                        scanner.scan_message(kind, body, end > size, backend.is_batch_open)
-                    elif kind == BIND and scanner.stateful_statements:
-                        scanner.scan_bind(data[offset + HEADER_BYTES : end])
-                if kind in statements.inspected_kinds:
-                    if self.relation_oids.former_oids and kind in (QUERY, PARSE):
-                        self.relation_oids.inspect_statement(data[offset:end])
-                    prefix = statements.inspect_request(kind, data, offset, end, backend)
-                    if is_held := prefix is None:
-                        probe, statements.suffix = statements.suffix + backend.start_probe(), b""
-                        break
-                    if prefix:
-                        parts += data[start:offset], prefix
-                        start = offset
-                    if statements.suffix:
-                        parts += data[start:end], statements.suffix
-                        start, statements.suffix = end, b""
-                if kind in _BATCH_END_KINDS:
-                    backend.sent_batch_count += 1
-                    backend.sent_close_count = 0
-                    backend.is_batch_open, backend.last_request_kind = False, kind
-                elif kind != FLUSH and kind not in _COPY_KINDS:
-                    backend.is_batch_open, backend.last_request_kind = True, kind
-                    if kind == CLOSE:
-                        backend.sent_close_count += 1
-                    elif size - end <= _MAX_ENDING_BYTES and data[end:] in _USUAL_ENDINGS:
-                        end = size - HEADER_BYTES
-                elif backend.is_batch_open and kind in (COPY_DONE, COPY_FAIL):
-                    backend.ended_copy_counts[backend.sent_batch_count] += 1
-                offset = end
-        except FatalError as error:  # The earlier messages are sent, so the stream stays aligned.
-            failure = error
-        if offset < size:
-            self.buffer += data[offset:]
-            data = data[:offset]
-            self.update_reading()
-        self._stalled_since = None if is_held or offset == size else get_boot_time()
-        if backend := self.backend:
-            if offset > size:
-                backend.unsent_bytes = offset - size
-            if data and len(backend.unanswered_writes) < MAX_UNANSWERED_WRITE_COUNT:
-                backend.unanswered_writes.append(data)
-            if parts or data:
-                backend.send_bytes(b"".join((*parts, data[start:])) if parts else data)
-            if probe:
-                backend.send_bytes(probe)
-            if not self.is_pinned and backend.sent_batch_count == backend.finished_batch_count:
-                self._release_idle_backend(backend)
-        if failure:
-            self.end_with_error(failure, is_backend_reusable=False)
-        elif is_terminated:
-            self.close()
-
-    def _hold_report(self, data: bytes, offset: int) -> bool:
-        """Return whether the batch at `offset` begins a report that must wait for the cutover."""
-        backend, reports = self.backend, self.tenant.reports
-        if not reports or self.exchange or (backend and backend.is_copy_in):
-            return False
-        if (prologue := reports.inspect_batch(self, data, offset)) is None:
-            return False
-        self.held_since = self.held_since or get_boot_time()
-        if backend and not backend.is_idle():
-            self.prologue = prologue
-            self._start_exchange(end_prologue)
-        return True
-
-    def _admit_request(self, kind: int) -> bool:
-        """Return whether a message outside a batch may be sent now, and attach a backend if so."""
-        backend = self.backend
-        if backend is None or backend.is_idle():
-            return self._start_transaction(backend)
-        if backend.awaited_barrier_kind:
-            return False
-        if backend.is_copy_in or backend.is_count_uncertain or backend.is_answered():
-            return True
-        # The unanswered batches decide whether a COPY or a transaction is in progress.
-        reads = self.standby_reads
-        is_outdated = reads and backend.target.is_standby and reads.is_misplaced(backend)
-        return kind not in _COPY_KINDS and not (self.tenant.is_paused or is_outdated)
-
-    def _start_transaction(self, backend: Backend | None) -> bool:
+    def start_transaction(self, backend: Backend | None) -> bool:
         tenant = self.tenant
         if tenant.is_paused and not (
             self.is_admitted or (tenant.is_draining and self._awaits_second_phase())
@@ -617,14 +462,14 @@ class Session(Connection):
         self.is_admitted, self.prepared_at, self.held_since = False, 0.0, None
         if self.prologue:
             prologue, self.prologue = self.prologue, []
-            self._start_exchange(lambda backend: repeat_prologue(backend, prologue))
+            self.start_exchange(lambda backend: repeat_prologue(backend, prologue))
             return False
         return True
 
     def _leave_instance(self, backend: Backend) -> bool:
         """Hold the next transaction for another instance. Return False if it may use `backend`."""
         if self.backend and not self.is_pinned:
-            self._release_idle_backend(backend)
+            self.release_idle_backend(backend)
         if not (self.backend or self.exchange):
             self._hold_transaction(is_waiting=True)
         elif self.exchange:
@@ -662,7 +507,7 @@ class Session(Connection):
         self.task = None
         self.continue_requests()
         if self.backend:
-            self._release_idle_backend(self.backend)
+            self.release_idle_backend(self.backend)
 
     def _adopt_backend(self, pool: Pool, backend: Backend) -> None:
         backend.owner, backend.is_clean, backend.granted_at = self, False, get_boot_time()
@@ -686,21 +531,3 @@ class Session(Connection):
         key_message = build_message(BACKEND_KEY, self.cancel_key)
         acceptance = build_authentication(AuthenticationCode.OK)
         return acceptance + parameter_messages + key_message + READY_WHILE_IDLE
-
-
-def _follow_copy(backend: Backend, kind: int, data: bytes, offset: int, end: int) -> bytes | None:
-    """Apply a request during or after `COPY FROM STDIN`, and return its replacement, if any.
-
-    The server ignores a Sync that it reads during the COPY. Whether it read the one that followed
-    the statement depends on when an error occurred, so a barrier ends the doubt about the count.
-    """
-    if kind in _COPY_KINDS or kind == FLUSH:
-        backend.is_copy_in = backend.is_copy_in and kind in (COPY_DATA, FLUSH)
-        return None
-    if kind != SYNC:
-        raise ProtocolError(f"unexpected message type {kind} during COPY from stdin")
-    if backend.is_copy_in:
-        return b""
-    backend.sent_batch_count += 2
-    backend.awaited_barrier_kind = CLOSE_COMPLETE
-    return data[offset:end] + BARRIER
