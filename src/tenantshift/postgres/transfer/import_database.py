@@ -58,6 +58,8 @@ MAX_SESSION_COUNT = 8
 """Storing and indexing rows costs about eight times as much as reading them."""
 SHARED_SESSION_COUNT = 24
 MIN_SESSION_SHARE = 3
+SATURATING_IMPORT_COUNT = 4
+"""So many imports of one session each write as much WAL as a standby can replay."""
 BYTES_PER_SESSION = 50 << 20
 """Each session must fill its own catalog caches, and they compete for the same index pages."""
 
@@ -460,7 +462,9 @@ class ImportDatabase:
         fair_count = max(MIN_SESSION_SHARE, SHARED_SESSION_COUNT // len(context.loading_copies))
         if context.usage.has_traffic():
             fair_count = max(1, PACED_SERVER_SESSION_COUNT // len(context.loading_copies))
-        useful_count = 1 + self._first_step.footprint.size_bytes // BYTES_PER_SESSION
+        useful_count = self._first_step.footprint.size_bytes // BYTES_PER_SESSION
+        if not useful_count or len(context.loading_copies) < SATURATING_IMPORT_COUNT:
+            useful_count += 1
         return min(fair_count, useful_count, MAX_SESSION_COUNT)
 
     async def _connect_sessions(self) -> None:

@@ -23,6 +23,8 @@ from tenantshift.postgres.transfer.restricted.import_database import RestrictedI
 from tenantshift.postgres.transfer.restricted.writer import RestrictedWriter
 from tenantshift.postgres.transfer.row_comparison import RowComparer
 from tenantshift.postgres.transfer.sender import check_result
+from tenantshift.postgres.transfer.small_tables import SmallTableLoader
+from tenantshift.postgres.transfer.statistics import merge_statistics
 from tenantshift.postgres.transfer.step_pipeline import StepPipeline
 from tenantshift.postgres.transfer.visibility_maps import vacuum_tables
 from tenantshift.postgres.upgrades.comparison import refuse_differences
@@ -180,7 +182,7 @@ class Import:
 
     async def _run_sequential_steps(self, steps: Iterable[messages.Step]) -> list[str | None]:
         results: list[str | None] = []
-        for step in steps:
+        for step in steps if self._context.pacer.has_traffic() else merge_statistics(steps):
             await self._parallel.finish()
             pipeline = self._pipeline
             is_added = pipeline and not self._partial_data and pipeline.add_step(step)
@@ -208,8 +210,11 @@ class Import:
             await writer.prepare_tables(
                 step.table for step in steps if isinstance(step, messages.TableStep)
             )
-        loads = [step for step in steps if isinstance(step, messages.LoadRows)]
-        await self._parallel.add_loads([functools.partial(self._run_step, step) for step in loads])
+        groups, steps = self._small_tables.group_steps(steps, self._context.pacer.has_traffic())
+        loads = (
+            functools.partial(self._run_step, s) for s in steps if type(s) is messages.LoadRows
+        )
+        await self._parallel.add_loads([*loads, *groups])
         for step in steps:
             if isinstance(step, messages.ScanRows | messages.VerifyTable):
                 self._parallel.add_task(functools.partial(self._run_step, step))
@@ -334,3 +339,6 @@ class Import:
         if database.is_open:
             self._parallel = ParallelSteps(database.sessions[1:], self._context.pacer)
             self._pipeline = StepPipeline(database.sessions[0], database.writer, _explain_errors)
+            self._small_tables = SmallTableLoader(
+                database.writer, database.collations, _explain_errors
+            )

@@ -76,7 +76,7 @@ class BeginImport(BaseStep, frozen=True):
 
 
 class CreateDatabase(BaseStep, frozen=True):
-    """Confirms or replaces the predicted database. Only parallel `LoadRows` steps come earlier.
+    """Confirms or replaces the predicted database. Only parallel steps come earlier.
 
     The target keeps those steps, and runs them now if it had no correct prediction.
     """

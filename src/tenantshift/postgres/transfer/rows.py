@@ -23,7 +23,12 @@ from tenantshift.postgres.transfer.messages import (
 )
 from tenantshift.postgres.transfer.range_reads import is_read_in_ranges, read_in_ranges
 from tenantshift.postgres.transfer.reader import SourceReader
-from tenantshift.postgres.transfer.sender import BATCH_BYTES, MAX_EARLY_BYTES, StepSender
+from tenantshift.postgres.transfer.sender import (
+    BATCH_BYTES,
+    MAX_EARLY_BYTES,
+    MAX_SMALL_TABLE_BYTES,
+    StepSender,
+)
 from tenantshift.postgres.transfer.server_hashes import hash_source_tables, is_large_table
 
 _OID_TYPE = re.compile(r"reg[a-z]+(\[\])?")
@@ -97,10 +102,10 @@ class RowCopier:
             if is_large_table(table) and len(group) == 1:
                 large_tables.append(table)
                 await self._sender.add_step(FinishTable(step.subject, table, None))
-            elif table.size.size_bytes > MAX_EARLY_BYTES:
+            elif MAX_SMALL_TABLE_BYTES < table.size.size_bytes <= MAX_EARLY_BYTES:
+                steps.append(step)  # Its indexes would be built before the schema is confirmed.
+            else:
                 await self._sender.add_step(step)
-            else:  # It would have to wait until the schema is confirmed.
-                steps.append(step)
         for step in steps:
             await self._sender.add_step(step)
         for table in large_tables:

@@ -12,6 +12,7 @@ from tenantshift.concurrency.tasks import discard_future
 from tenantshift.postgres.transfer.messages import (
     BATCH_WAIT_SECONDS,
     ApplyBatch,
+    FinishTable,
     LoadRows,
     Step,
 )
@@ -26,6 +27,8 @@ BATCH_BYTES = 4 << 20
 BATCH_STEP_COUNT = 256
 MAX_QUEUED_BATCH_COUNT = 6
 MAX_EARLY_BYTES = 24 << 20
+MAX_SMALL_TABLE_BYTES = 120 << 10
+"""Its `FinishTable` directly follows its rows, because a target builds no index of it later."""
 MAX_STEP_BYTES = 16 << 20
 REPLY_TIMEOUT_SECONDS = BATCH_WAIT_SECONDS + 4
 
@@ -35,6 +38,12 @@ def check_result(subject: str, actual: str, expected: str) -> None:
         raise RefusedError(
             f"{subject} differs on the target: {actual[:200]}, expected {expected[:200]}"
         )
+
+
+def _may_be_early(step: Step) -> bool:
+    if isinstance(step, FinishTable):
+        return step.table.size.size_bytes <= MAX_SMALL_TABLE_BYTES
+    return isinstance(step, LoadRows) and step.is_parallel
 
 
 class StepSender:
@@ -71,8 +80,7 @@ class StepSender:
     async def add_step(self, step: Step, size_bytes: int = 0) -> None:
         if deferred := self._deferred_step:
             self._early_bytes += size_bytes
-            may_be_early = isinstance(step, LoadRows) and step.is_parallel
-            if deferred.done() or not may_be_early or self._early_bytes > MAX_EARLY_BYTES:
+            if deferred.done() or not _may_be_early(step) or self._early_bytes > MAX_EARLY_BYTES:
                 await self.flush()
                 self._steps.append(await deferred)
                 self._deferred_step = None
@@ -114,7 +122,7 @@ class StepSender:
         return self._pending_steps[-1]
 
     def defer_step(self, work: Coroutine[Any, Any, Step]) -> asyncio.Task[Step]:
-        """Start `work`. Until its step is ready, parallel `LoadRows` steps may overtake it."""
+        """Start `work`. Until its step is ready, the steps that fill tables may overtake it."""
         self._deferred_step = asyncio.create_task(work)
         self._pending_steps.append(self._deferred_step)
         return self._deferred_step

@@ -1,6 +1,8 @@
 """Copies the planner's statistics. The target analyzes only tables whose statistics are missing."""
 
-from collections.abc import Iterable, Sequence
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
+from typing import cast
 
 from tenantshift.postgres.schema.tables import BASE_TYPES, SqlTable
 from tenantshift.postgres.sql.binary_copy import format_copy_out, read_chunks
@@ -10,6 +12,7 @@ from tenantshift.postgres.transfer.messages import (
     AnalyzeTables,
     Execute,
     LoadStatistics,
+    Step,
     VacuumTables,
 )
 from tenantshift.postgres.transfer.sender import StepSender
@@ -95,6 +98,10 @@ FROM copied LEFT JOIN domains ON type_id = atttypid
 JOIN pg_type base ON base.oid = coalesce(base_id, atttypid)
 WHERE (SELECT count(*) FROM deleted) >= 0
 """
+_PREFER_LZ4 = """
+SELECT set_config(name, 'lz4', true) FROM pg_settings
+WHERE name = 'default_toast_compression' AND 'lz4' = ANY(enumvals)
+"""
 
 # The planner multiplies reltuples / relpages by the current size, which differs on the target.
 _ROW_ESTIMATES_QUERY = """
@@ -169,11 +176,23 @@ def _join_oids(tables: Iterable[SqlTable]) -> str:
     return ",".join(str(table.oid) for table in tables)
 
 
+def merge_statistics(steps: Iterable[Step]) -> Iterator[Step]:
+    """Replace adjacent `LoadStatistics` with one, whose statement is planned only once."""
+    for step_type, adjacent in itertools.groupby(steps, type):
+        if step_type is not LoadStatistics:
+            yield from adjacent
+            continue
+        parts = cast(list[LoadStatistics], list(adjacent))
+        names = sorted({name for part in parts for name in part.table_names})
+        document = b"[%s]" % b",".join(part.document[1:-1] for part in parts)
+        yield LoadStatistics(parts[0].subject, names, document)
+
+
 async def load_statistics(session: SqlSession, step: LoadStatistics) -> bool:
     """Run on the target, with domain checks disabled. Return False if it rejects a value."""
     document = quote_literal(embed_bytes(step.document))
     try:
-        await session.execute(_LOAD_STATEMENT.replace("$document", document, 1))
+        await session.execute(_PREFER_LZ4, _LOAD_STATEMENT.replace("$document", document, 1))
     except SqlError:
         return False
     return True

@@ -199,12 +199,12 @@ class TargetWriter:
     ) -> None:
         tables = [table for table in tables if table.target_name not in self._reloaded_names]
         self._reloaded_names.update(table.target_name for table in tables)
-        large_names = [] if keeps_rows else [t.name for t in tables if self._is_reindexed(t)]
+        large_names = [] if keeps_rows else [t.name for t in tables if self.is_reindexed(t)]
         relations = [relation for t in tables for relation in self._get_relations(t.target_name)]
         if names := [r.name for r in relations if r.has_deferred_index] + large_names:
             await self._builder.suspend_indexes(self._admin, names, large_names)
 
-    def _is_reindexed(self, table: SqlTable) -> bool:
+    def is_reindexed(self, table: SqlTable) -> bool:
         size_bytes = table.size.size_bytes
         if size_bytes >= MIN_REINDEXED_BYTES:  # Such a build is too long to be paced.
             return not (self.is_first_round and self._pacer.has_traffic())
@@ -296,7 +296,7 @@ class TargetWriter:
 
     async def list_index_builds(self, table: SqlTable) -> list[str]:
         """Return the statements that can run as soon as all of `table` is loaded."""
-        if not self._is_reindexed(table) or table.routing_parent:
+        if not self.is_reindexed(table) or table.routing_parent:
             return []
         builds = await self._builder.list_independent_builds(self._admin, table.name)
         if builds and table.size.size_bytes < MIN_REINDEXED_BYTES:
