@@ -50,8 +50,9 @@ from tenantshift.postgres.state.names import (
 from tenantshift.postgres.state.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.checkpoints import ImportCheckpointer
 from tenantshift.postgres.transfer.export import Export, ExportContext
-from tenantshift.postgres.transfer.import_database import ImportContext, build_interruption_error
+from tenantshift.postgres.transfer.import_database import ImportContext
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
+from tenantshift.postgres.transfer.import_progress import build_interruption_error
 from tenantshift.postgres.transfer.imports import Import
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.postgres.transfer.read_views import clean_source_database

@@ -16,7 +16,7 @@ from tenantshift.postgres.sql.catalog_text import refuse_invalid_text
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.state.gateway_client import GatewayClient
 from tenantshift.postgres.state.names import DatabaseNames
-from tenantshift.postgres.transfer.import_database import build_interruption_error
+from tenantshift.postgres.transfer.import_progress import build_interruption_error
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.types import CopyId

@@ -2,18 +2,15 @@
 
 import contextlib
 import hashlib
-import secrets
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 import msgspec
 import structlog
-from msgspec import Struct
 from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.fencing.write_fence import Fence
-from tenantshift.postgres.lifecycle.import_checkpoints import ImportCheckpoints
 from tenantshift.postgres.lifecycle.import_schemas import read_import_schema, store_import_schema
 from tenantshift.postgres.lifecycle.usage import UsageTracker
 from tenantshift.postgres.schema.detached_storage import MissingValues
@@ -39,6 +36,7 @@ from tenantshift.postgres.state.names import DatabaseNames, format_database_name
 from tenantshift.postgres.transfer.adjustments import build_function_resets
 from tenantshift.postgres.transfer.checkpoints import ImportCheckpointer
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
+from tenantshift.postgres.transfer.import_progress import ImportCheckpoint, ImportProgress
 from tenantshift.postgres.transfer.messages import (
     AlterSchema,
     BeginImport,
@@ -71,7 +69,6 @@ _SESSION_SETUP = (
     "SET deadlock_timeout = '20ms'",  # Then a statement cancels an autovacuum that blocks it.
 )
 _OID_QUERY = "SELECT oid::int8 FROM pg_database WHERE datname = %s"
-_CLOSED_VERSION_QUERY = "SELECT xmin::text FROM pg_database WHERE datname = %s AND NOT datallowconn"
 # A backend does not notice its closed connection while it runs a statement.
 _STOP_CREATION_QUERY = f"""
 SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_get_activity(NULL)
@@ -96,32 +93,8 @@ class ImportContext:
     unloaded_copies: set[CopyId] = field(default_factory=set)  # also those that have not begun
 
 
-class _ImportCheckpoint(Struct, frozen=True):
-    """Describes a database that has a confirmed schema. It says nothing about the rows."""
-
-    identity: bytes  # from `_compute_identity`
-    fingerprint: str  # of the schema
-    changed_characters: bytes  # the digest of the `CollationCheck` that the rows have passed
-    role_oids: list[int]  # of the schema's roles
-    type_digest: bytes  # of `BeginImport.type_oids`
-    is_unverified: bool = False  # whether a patch has altered the schema since its verification
-    upgrade_statements: list[str] = []  # those that have changed the schema since
-    function_resets: list[str] = []  # reverse the `upgrade_statements` that alter functions
-    statistics_xid: str = ""  # from `CloseImport`
-    stamp_key: str = ""  # the same
-    version_digests: bytes = b""  # the same
-    closure_key: str = ""  # from `_read_closure_key`, when it was closed
-    undo_statements: list[str] | None = None  # reverse any adjustments; None for a closed import
-
-
 def _hash_types(step: BeginImport) -> bytes:
     return hashlib.sha256((step.type_oids or "").encode()).digest()
-
-
-def build_interruption_error(copy: CopyId) -> TransferInterruptedError:
-    return TransferInterruptedError(
-        f"an agent or server restarted during the transfer of copy {copy}"
-    )
 
 
 class ImportDatabase:
@@ -131,9 +104,7 @@ class ImportDatabase:
         self._context = context
         self._server = context.server
         self._copy = copy
-        self._transfer_id = transfer_id
-        self._checkpoints = ImportCheckpoints(context.server)
-        self._checkpoint: _ImportCheckpoint | None = None
+        self._progress = ImportProgress(context.server, copy, transfer_id)
         self._predicted_template: str | None = None
         self.name = format_database_name(copy)
         self.sessions: list[SqlSession] = []
@@ -147,7 +118,7 @@ class ImportDatabase:
     @property
     def is_patched(self) -> bool:
         """Whether a patch has altered the schema since the last complete round."""
-        return bool(self._checkpoint and self._checkpoint.is_unverified)
+        return bool(self._progress.checkpoint and self._progress.checkpoint.is_unverified)
 
     @property
     def has_new_type_oids(self) -> bool:
@@ -161,28 +132,9 @@ class ImportDatabase:
 
     async def claim_import(self) -> ImportStatus:
         """Exclude the earlier transfers, and set `state`."""
-        data = await self._checkpoints.claim_import(self._copy, self._transfer_id)
-        if data is None:
-            raise build_interruption_error(self._copy)
-        version = self._server.major_version
-        is_restricted = not self._server.capabilities.is_superuser
-        with contextlib.suppress(msgspec.DecodeError):  # It is empty, or from another release.
-            self._checkpoint = checkpoint = msgspec.msgpack.decode(data, type=_ImportCheckpoint)
-            is_closed = checkpoint.undo_statements is None
-            self.state = ImportState.CLOSED if is_closed else ImportState.INTERRUPTED
-            stamp_key = checkpoint.stamp_key if is_closed and not checkpoint.is_unverified else ""
-            is_intact = stamp_key and checkpoint.closure_key == await self._read_closure_key()
-            digests = checkpoint.version_digests if is_intact else b""
-            self._checkpoint = replace(checkpoint, version_digests=b"")
-            return ImportStatus(
-                self.state, checkpoint.statistics_xid, version, stamp_key, is_restricted, digests
-            )
-        return ImportStatus(self.state, "", version, "", is_restricted)
-
-    async def _read_closure_key(self) -> str:
-        """Return a value that changes with a restart, and when the database accepts connections."""
-        versions = await self._server.fetch_column(_CLOSED_VERSION_QUERY, self.name)
-        return f"{self._server.generation} {versions[0]}" if versions else secrets.token_hex()
+        status = await self._progress.claim_import()
+        self.state = status.state
+        return status
 
     async def begin_import(self, step: BeginImport) -> None:
         """Open an earlier transfer's database, or else a copy of the predicted template."""
@@ -199,7 +151,7 @@ class ImportDatabase:
             await context.names.store_original_name(self._copy, step.original_name)
         self._first_step = step
         self._roles = await resolve_roles(self._server, step.schema_role_names)
-        if self._checkpoint and await self._reopen_database(self._checkpoint):
+        if self._progress.checkpoint and await self._reopen_database(self._progress.checkpoint):
             return
         await self._drop_database()
         self._predicted_template = await context.templates.copy_predicted_template(
@@ -215,7 +167,7 @@ class ImportDatabase:
             await self._keep_schema()
             return True
         self._schema = schema
-        if checkpoint := self._checkpoint:
+        if checkpoint := self._progress.checkpoint:
             if (checkpoint.fingerprint, checkpoint.type_digest) == (
                 schema.fingerprint,
                 _hash_types(step),
@@ -230,19 +182,19 @@ class ImportDatabase:
             await self._drop_database()
             await self._create_database()
         self.collations.check_ascii()
-        if not self._checkpoint:
+        if not self._progress.checkpoint:
             context.checkpointer.add_files(step.footprint.file_count)
-            self._checkpoint = self._describe_schema(await self._compute_identity())
+            self._progress.checkpoint = self._describe_schema(await self._compute_identity())
         await self._record_schema()
         return is_kept and not has_failed_load
 
     async def _keep_schema(self) -> None:
-        if not (self._checkpoint and await self._avoids_former_oids()):
+        if not (self._progress.checkpoint and await self._avoids_former_oids()):
             await self._drop_database()
             raise TransferInterruptedError("the staged copy cannot be continued")
         self.collations.check_ascii()
         await store_former_oids(self._server, self.name, self._first_step.former_oids)
-        await self._store_checkpoint(is_closed=False)
+        await self._store_checkpoint()
 
     async def alter_schema(self, step: AlterSchema) -> list[bool]:
         """Call between two rounds. Return whether each of the step's tables has kept its rows."""
@@ -262,7 +214,7 @@ class ImportDatabase:
             return error
         logger.warning("import_patch_failed", copy=str(self._copy), error=str(error))
         with contextlib.suppress(TenantshiftError):  # The next transfer would come here again.
-            await self._write_checkpoint(b"")
+            await self._progress.clear_stored_checkpoint()
         return TransferInterruptedError(f"the target's patched schema is discarded: {error}")
 
     async def finish_first_round(self) -> None:
@@ -270,7 +222,7 @@ class ImportDatabase:
 
         The first round of an altered schema also counts.
         """
-        checkpoint, checks = self._checkpoint, [self._extend_reservation()]
+        checkpoint, checks = self._progress.checkpoint, [self._extend_reservation()]
         assert checkpoint is not None
         if self.state is not ImportState.CLOSED:
             await reset_vacuum_counters(self.sessions)
@@ -283,11 +235,11 @@ class ImportDatabase:
         async with contextlib.nullcontext() if is_verified else pacer.admit_statement():
             await gather_all(checks)
         if checkpoint.is_unverified:
-            self._checkpoint = replace(checkpoint, is_unverified=False)
-            await self._store_checkpoint(is_closed=False)
+            self._progress.checkpoint = replace(checkpoint, is_unverified=False)
+            await self._store_checkpoint()
 
-    def _describe_schema(self, identity: bytes) -> _ImportCheckpoint:
-        return _ImportCheckpoint(
+    def _describe_schema(self, identity: bytes) -> ImportCheckpoint:
+        return ImportCheckpoint(
             identity,
             self._schema.fingerprint,
             self.collations.digest,
@@ -298,7 +250,7 @@ class ImportDatabase:
     async def _record_schema(self) -> None:
         await store_former_oids(self._server, self.name, self._first_step.former_oids)
         await store_import_schema(self._server, self.name, self._schema)
-        await self._store_checkpoint(is_closed=False)
+        await self._store_checkpoint()
 
     async def _avoids_former_oids(self) -> bool:
         oids = await read_relation_oids(self.sessions[0])
@@ -308,9 +260,9 @@ class ImportDatabase:
         self, missing_values: MissingValues, table_names: list[str]
     ) -> list[bool] | None:
         """Return `MigrationResult.kept_flags`, or None if the database must be created again."""
-        server, step, checkpoint = self._server, self._first_step, self._checkpoint
+        server, step, checkpoint = self._server, self._first_step, self._progress.checkpoint
         assert checkpoint is not None
-        await self._write_checkpoint(b"")
+        await self._progress.clear_stored_checkpoint()
         if not (old_schema := await read_import_schema(server, checkpoint.fingerprint)):
             return None
         if checkpoint.function_resets:
@@ -336,54 +288,43 @@ class ImportDatabase:
         await self._open_sessions()
         await self._create_writer()
         self.writer.expect_suspended_indexes(result.unanalyzed_names)
-        self._checkpoint = replace(self._describe_schema(checkpoint.identity), is_unverified=True)
+        self._progress.checkpoint = replace(
+            self._describe_schema(checkpoint.identity), is_unverified=True
+        )
         logger.info("import_patched", copy=str(self._copy))
         return result.kept_flags if await self._avoids_former_oids() else None
 
     async def apply_upgrade(self, plan: UpgradePlan) -> None:
         """Every transfer repeats the plan's checks. Its statements run only once."""
-        assert self._checkpoint is not None
+        assert self._progress.checkpoint is not None
         applied, (admin_session, worker_session) = (
-            self._checkpoint.upgrade_statements,
+            self._progress.checkpoint.upgrade_statements,
             self.sessions,
         )
         if plan.statements == applied:
             plan = replace(plan, statements=[])
         else:
-            await self._write_checkpoint(b"")
+            await self._progress.clear_stored_checkpoint()
             if applied:
                 raise TransferInterruptedError("the statements of the upgrade have changed")
         resets = await build_function_resets(admin_session) if plan.statements else []
         await apply_upgrade(self._server, admin_session, worker_session, plan)
         if plan.statements:
-            self._checkpoint = replace(
-                self._checkpoint, upgrade_statements=plan.statements, function_resets=resets
+            self._progress.checkpoint = replace(
+                self._progress.checkpoint,
+                upgrade_statements=plan.statements,
+                function_resets=resets,
             )
             await self.writer.read_undo_statements()
-            await self._store_checkpoint(is_closed=False)
+            await self._store_checkpoint()
 
     async def close_import(self, step: CloseImport) -> None:
         """Call between two rounds. The next transfer then has nothing to undo."""
-        assert self._checkpoint is not None
-        self._checkpoint = replace(
-            self._checkpoint,
-            statistics_xid=step.statistics_xid,
-            stamp_key=step.stamp_key,
-            version_digests=step.version_digests,
-            closure_key=await self._read_closure_key(),
-        )
-        await self._store_checkpoint(is_closed=True)
+        await self._progress.store_closed_checkpoint(step)
         self.close_sessions()
 
-    async def _store_checkpoint(self, is_closed: bool) -> None:
-        assert self._checkpoint is not None
-        statements = None if is_closed else self.writer.undo_statements
-        data = msgspec.msgpack.encode(replace(self._checkpoint, undo_statements=statements))
-        await self._write_checkpoint(data if is_closed or statements is not None else b"")
-
-    async def _write_checkpoint(self, data: bytes) -> None:
-        if not await self._checkpoints.store_checkpoint(self._copy, self._transfer_id, data):
-            raise build_interruption_error(self._copy)
+    async def _store_checkpoint(self) -> None:
+        await self._progress.store_open_checkpoint(self.writer.undo_statements)
 
     async def _compute_identity(self) -> bytes:
         """Return a hash of what the stored rows and indexes depend on, apart from the schema."""
@@ -404,16 +345,16 @@ class ImportDatabase:
 
     async def _drop_database(self) -> None:
         self.close_sessions()
-        if self._checkpoint:
+        if self._progress.checkpoint:
             logger.info("import_started_over", copy=str(self._copy))
-            await self._write_checkpoint(b"")
-        self._checkpoint, self.state = None, ImportState.NEW
+            await self._progress.clear_stored_checkpoint()
+        self._progress.checkpoint, self.state = None, ImportState.NEW
         creation = f"CREATE DATABASE {quote_identifier(self.name)} "
         await self._server.fetch_rows(_STOP_CREATION_QUERY, creation)
         if await self._server.fetch_rows(_OID_QUERY, self.name):
             await self._context.usage.drop_database(self.name)
 
-    async def _reopen_database(self, checkpoint: _ImportCheckpoint) -> bool:
+    async def _reopen_database(self, checkpoint: ImportCheckpoint) -> bool:
         """Return False if the database cannot be continued."""
         # A schema can gain or lose roles, but the others must keep their positions.
         role_pairs = zip(self._roles, checkpoint.role_oids, strict=False)

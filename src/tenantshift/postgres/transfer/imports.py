@@ -13,11 +13,8 @@ from tenantshift.postgres.lifecycle.partial_imports import PartialImports
 from tenantshift.postgres.schema.tables import read_table_sizes
 from tenantshift.postgres.sql.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.transfer import messages
-from tenantshift.postgres.transfer.import_database import (
-    ImportContext,
-    ImportDatabase,
-    build_interruption_error,
-)
+from tenantshift.postgres.transfer.import_database import ImportContext, ImportDatabase
+from tenantshift.postgres.transfer.import_progress import build_interruption_error
 from tenantshift.postgres.transfer.parallel_steps import ParallelSteps
 from tenantshift.postgres.transfer.restricted.import_database import RestrictedImportDatabase
 from tenantshift.postgres.transfer.restricted.writer import RestrictedWriter

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import gather_all, gather_pair
 from tenantshift.postgres.schema.stamp import SchemaChangedError
-from tenantshift.postgres.schema.table_shapes import compare_shapes
+from tenantshift.postgres.schema.table_shapes import TableShape, compare_shapes
 from tenantshift.postgres.schema.tables import (
     SqlTable,
     find_tables_newer_than_snapshot,
@@ -23,7 +23,7 @@ from tenantshift.postgres.transfer.messages import (
     AlterSchema,
 )
 from tenantshift.postgres.transfer.round_context import MAX_LOGGED_COUNT, Catalogs, RoundContext
-from tenantshift.postgres.transfer.row_samples import has_equal_sample
+from tenantshift.postgres.transfer.row_samples import has_equal_missing_values, has_equal_sample
 from tenantshift.postgres.transfer.row_versions import (
     MAX_UNTRACKED_BYTES,
 )
@@ -34,7 +34,7 @@ MAX_FOLLOWED_CHANGE_COUNT = 20
 """In a row. The move then waits, and keeps its import."""
 MAX_DESCRIPTION_ATTEMPTS = 10
 MAX_COMPARED_BYTES = 32 << 20
-"""After ADD COLUMN, only a sample of a larger table is compared."""
+"""After ADD COLUMN, a larger table is verified as `row_samples` describes."""
 
 logger = structlog.get_logger()
 
@@ -140,7 +140,7 @@ class RoundCopier:
         step, catalogs = await self._describe_schema_change()
         changes = compare_shapes(context.tables, context.shapes, catalogs.tables, catalogs.shapes)
         stale_names, context.reader.stale_names = context.reader.stale_names, set()
-        earlier_check = context.index_check
+        earlier_check, earlier_shapes = context.index_check, context.shapes
         self.schema_version += 1
         context.accept_catalogs(catalogs)
         self._patched_tables &= context.tables.keys()
@@ -161,8 +161,7 @@ class RoundCopier:
         await self._copy_changed_rows(names, is_verified=False, omitted_names=names)
         for table in await context.measure_tables(changes.extended_names - names):
             self._patched_tables.add(table.name)
-            is_large = table.size.size_bytes > MAX_COMPARED_BYTES
-            if not (is_large and await has_equal_sample(context.reader, context.sender, table)):
+            if not await self._verify_added_columns(table, earlier_shapes[table.name]):
                 names.add(table.name)
         tables = await context.measure_tables(names)
         filled_names = await context.reconciler.reconcile_tables(tables) | emptied_names
@@ -173,6 +172,16 @@ class RoundCopier:
         await context.finish_round()
         await context.check_upgrade(plan)
         logger.info("schema_change_followed", compared_tables=sorted(names)[:MAX_LOGGED_COUNT])
+
+    async def _verify_added_columns(self, table: SqlTable, earlier_shape: TableShape) -> bool:
+        """Return False if all rows of `table` must be compared."""
+        context = self._context
+        names = context.shapes[table.name].versions.keys() - earlier_shape.versions.keys()
+        return (
+            table.size.size_bytes > MAX_COMPARED_BYTES
+            and await has_equal_missing_values(context.session, context.sender, table, names)
+            and await has_equal_sample(context.reader, context.sender, table)
+        )
 
     async def _describe_schema_change(self) -> tuple[AlterSchema, Catalogs]:
         """Begin a round whose schema has lasted until it was described."""

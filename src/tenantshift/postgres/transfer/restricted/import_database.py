@@ -46,7 +46,7 @@ class RestrictedImportDatabase(ImportDatabase):
         await self._avoids_former_oids()
         await super().finish_first_round()
         if is_new:
-            await self._store_checkpoint(is_closed=False)
+            await self._store_checkpoint()
 
     async def _extend_reservation(self) -> None:
         footprint = await self._context.usage.measure_database(self.name, self.sessions[1])
@@ -58,7 +58,7 @@ class RestrictedImportDatabase(ImportDatabase):
         return True
 
     async def _migrate_schema(self, missing_values: MissingValues, table_names: list[str]) -> None:
-        await self._write_checkpoint(b"")
+        await self._progress.clear_stored_checkpoint()
 
     async def _create_database(self) -> None:
         server, step, context = self._server, self._first_step, self._context
