@@ -38,6 +38,7 @@ If no patch exists, or the patched import causes any error before its verificati
   Both servers hash those whole.
 - A table that has only gained columns is hashed whole up to 32 MB. A larger one would take longer than the next migration, so the rows of 64 evenly spaced pages are compared.
   Its rows are physically unchanged on both servers, and the one new fact is the value that old rows show. If the sample differs, the table is compared whole.
+  A backfill can update every sampled row, so that value is also compared in both catalogs. A digest of only the added columns would have scanned the whole table.
 
 ## A round that outlasts its schema
 

@@ -65,6 +65,7 @@ each type's equality, under which `1.0` and `1.00` or `0` and `-0` are the same.
 **Not built: skipping the tables whose row versions are unchanged since staging.** It would save about 0.2 s on each server. But
 the copy of such a table would rest on `ctid` and `xmin` for hours, on a target that ran without `fsync`, and would need an
 identifier for the source's history that also detects a crash. The comparison is the one check that depends on none of that.
+[A later entry](staged-catch-up.md) builds it, with the comparison as its fallback.
 
 **Statistics** use such a shortcut, because a miss costs only a plan. The checkpoint has a transaction ID, and a catch-up sends
 the tables that were analyzed since.

@@ -1,5 +1,6 @@
 """The source's volatile state of one move."""
 
+import asyncio
 import contextlib
 import itertools
 import secrets
@@ -33,6 +34,9 @@ from tenantshift.protocol.types import MoveParameters
 
 MAX_INTERRUPTION_COUNT = 30
 """Ends a move whose every transfer makes progress, and then meets another lock or migration."""
+MAX_ACCESS_AGE_SECONDS = 0.5
+
+_UNPREPARED = -1, 0.0  # a schema version and a time
 
 
 @dataclass(frozen=True)
@@ -73,6 +77,7 @@ class OutgoingMove:
         """The database's properties at the latest check. The handoff compares them again."""
         self._source: CopySource | None = None
         self._has_failed_check = False
+        self._prepared_access = _UNPREPARED
         self._interruption_count = 0
 
     @contextlib.asynccontextmanager
@@ -122,7 +127,7 @@ class OutgoingMove:
         database = context.names.get_name(move.source_copy)
         # A move that cannot cut over now must not suspend its servers' other moves.
         is_paused, had_failed_check = context.is_paused(move), self._has_failed_check
-        self._has_failed_check = True
+        self._has_failed_check, self._prepared_access = True, _UNPREPARED
         await self._feeds.check_subscribers()
         may_cut_over = not (is_paused or had_failed_check)
         if may_cut_over:
@@ -142,8 +147,14 @@ class OutgoingMove:
             await self._catch_up(source, report_progress)
 
     async def _prepare_access(self, source: CopySource) -> None:
+        """The freeze reads the roles again, so a recent result suffices."""
+        get_time, (version, started_at) = asyncio.get_running_loop().time, self._prepared_access
+        if version == source.schema_version and get_time() - started_at < MAX_ACCESS_AGE_SECONDS:
+            return
+        started_at = get_time()
         gateways = await self._context.exports.gateways.prepare_cutover(self._move)
         await self.access.prepare_cutover(gateways, source.schema_version, source.share_results)
+        self._prepared_access = source.schema_version, started_at
 
     async def freeze(self) -> FreezePoint:
         """The result contains the transfer's own point, whose `lsn` restarts in each transfer."""

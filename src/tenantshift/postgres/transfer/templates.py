@@ -311,7 +311,8 @@ class TemplateCache:
         if self._ledger.state.is_unsynced:  # A replay may need them: see `may_copy_files`.
             return
         if idle_seconds is None:
-            is_busy = self._usage.has_traffic()
+            copies = self._ledger.state.copies.values()  # A drop would prolong their cutovers.
+            is_busy = self._usage.has_traffic() or any(entry.is_staged for entry in copies)
             idle_seconds = BUSY_SERVER_IDLE_TIMEOUT_SECONDS if is_busy else IDLE_TIMEOUT_SECONDS
         now = asyncio.get_running_loop().time()
         for name, used_at in list(self._last_use_times.items()):
