@@ -4,6 +4,7 @@
 
 - [The cutover protocol](cutover-protocol.md)
 - [Staged moves](staged-moves.md)
+- [The catch-up and the pause of a staged tenant](staged-catch-up.md)
 - [A staged server is made durable once](unsynced-staging.md)
 - [A change feed follows its tenant](change-feeds.md)
 - [Cutovers that a tenant blocks](blocked-cutovers.md)

@@ -58,7 +58,7 @@ Letting two cutovers overlap did not make it shorter: on the VMs the medians wer
 
 A tenant counted as idle if its rate was low when its export began, and then took no part in this. The probe's tenants were of that kind. Now any gateway session counts.
 
-PAUSE_RESULTS
+On four shared cores for all processes, one run of 14 tenants then had a median of 164 ms and a longest pause of 234. A second, while the disk was saturated, had 315 and 392.
 
 ## Staging
 
