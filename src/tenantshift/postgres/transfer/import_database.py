@@ -36,7 +36,7 @@ from tenantshift.postgres.state.names import DatabaseNames, format_database_name
 from tenantshift.postgres.transfer.adjustments import build_function_resets
 from tenantshift.postgres.transfer.checkpoints import ImportCheckpointer
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
-from tenantshift.postgres.transfer.import_progress import ImportCheckpoint, ImportProgress
+from tenantshift.postgres.transfer.import_progress import CheckpointWriter, ImportCheckpoint
 from tenantshift.postgres.transfer.messages import (
     AlterSchema,
     BeginImport,
@@ -104,7 +104,7 @@ class ImportDatabase:
         self._context = context
         self._server = context.server
         self._copy = copy
-        self._progress = ImportProgress(context.server, copy, transfer_id)
+        self._progress = CheckpointWriter(context.server, copy, transfer_id)
         self._predicted_template: str | None = None
         self.name = format_database_name(copy)
         self.sessions: list[SqlSession] = []

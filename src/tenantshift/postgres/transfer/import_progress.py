@@ -41,7 +41,7 @@ def build_interruption_error(copy: CopyId) -> TransferInterruptedError:
     )
 
 
-class ImportProgress:
+class CheckpointWriter:
     """Each write fails once a later transfer has claimed the import."""
 
     def __init__(self, server: PostgresServer, copy: CopyId, transfer_id: bytes) -> None:
