@@ -37,7 +37,15 @@ async def test_grant_changes_the_activity(cluster, tenant, is_closed):
                 other.execute(GRANT)
         else:
             connection.execute(GRANT)
-        assert await wait_for_stable_activity(server, tenant.name) != before
+        assert not (await wait_for_stable_activity(server, tenant.name)).is_unchanged_since(before)
+
+
+async def test_grant_of_a_session_that_has_ended_changes_the_activity(cluster, tenant):
+    with contextlib.closing(open_source_server(cluster)) as server:
+        with connect_to_server(cluster, "db-0", tenant.name) as connection:
+            before = await wait_for_stable_activity(server, tenant.name)
+            connection.execute(GRANT)
+        assert not (await wait_for_stable_activity(server, tenant.name)).is_unchanged_since(before)
 
 
 async def test_database_with_an_open_transaction_has_no_activity_value(cluster, tenant):

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from tenantshift.postgres.access import access_check, grant_inspector, residents
+from tenantshift.postgres.access.activity import Activity
 from tenantshift.protocol.access import PUBLIC, Boundary, RoleGraph, RoleNode
 from tenantshift.protocol.errors import MoveWaitingError, RefusedError
 from tenantshift.protocol.types import CopyId
@@ -33,7 +34,9 @@ class Target:
 
         async def read_activity(server, databases):
             idle = set(databases) - self.busy_databases
-            return {name: str(name in self.public_databases) for name in idle}
+            return {
+                name: Activity(str(name in self.public_databases), frozenset()) for name in idle
+            }
 
         async def read_role_graph(server):
             return RoleGraph({})

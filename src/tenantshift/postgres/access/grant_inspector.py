@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from tenantshift.handoff.ledger import LocalLedger
-from tenantshift.postgres.access.activity import read_activity
+from tenantshift.postgres.access.activity import Activity, read_activity
 from tenantshift.postgres.access.boundary import inspect_grantees
 from tenantshift.postgres.sql.server import PostgresServer
 from tenantshift.postgres.sql.session import SessionLostError, SqlBusyError
@@ -27,7 +27,7 @@ class FrozenDatabaseError(MoveWaitingError):
 
 class _Inspection(NamedTuple):
     start_time: float
-    activity: str | None  # as from `read_activity`, before the inspection
+    activity: Activity | None  # before the inspection
     grantees: Grantees
 
 
@@ -53,33 +53,40 @@ class GrantInspector:
             for copy, database in databases.items()
         }
 
+    def _find_unchanged(self, copy: CopyId, activity: Activity | None) -> _Inspection | None:
+        inspection = self._inspections.get(copy)
+        if inspection and activity and activity.is_unchanged_since(inspection.activity):
+            return inspection
+        return None
+
     def _request_inspection(
-        self, copy: CopyId, database: str, activity: str | None, start_time: float
+        self, copy: CopyId, database: str, activity: Activity | None, start_time: float
     ) -> Grantees | PendingInspection:
-        if inspection := self._inspections.get(copy):
-            is_unchanged = activity is not None and activity == inspection.activity
-            if is_unchanged or inspection.start_time >= start_time:
-                return inspection.grantees
+        inspection = self._inspections.get(copy)
+        if inspection and (
+            inspection.start_time >= start_time or self._find_unchanged(copy, activity)
+        ):
+            return inspection.grantees
         if copy not in self._queued:
-            self._queued[copy] = asyncio.create_task(self._run_inspection(copy, database, activity))
+            self._queued[copy] = asyncio.create_task(self._run_inspection(copy, database))
         return self._queued[copy]
 
-    async def _run_inspection(
-        self, copy: CopyId, database: str, activity: str | None
-    ) -> Grantees | TenantshiftError:
+    async def _run_inspection(self, copy: CopyId, database: str) -> Grantees | TenantshiftError:
         """Return an error instead of raising it, because no import may wait for it any more."""
         async with self._semaphore:
             del self._queued[copy]
             try:
-                return await self._inspect_database(copy, database, activity)
+                return await self._inspect_database(copy, database)
             except TenantshiftError as error:
                 return error
 
-    async def _inspect_database(
-        self, copy: CopyId, database: str, activity: str | None
-    ) -> Grantees:
+    async def _inspect_database(self, copy: CopyId, database: str) -> Grantees:
         """Nobody can use a database that is closed."""
         start_time = asyncio.get_running_loop().time()
+        activity = (await read_activity(self._server, [database])).get(database)
+        if inspection := self._find_unchanged(copy, activity):  # Its sessions have ended meanwhile.
+            self._inspections[copy] = inspection._replace(start_time=start_time)
+            return inspection.grantees
         try:
             grantees = await inspect_grantees(self._server, database)
         except (SessionLostError, SqlBusyError) as error:
