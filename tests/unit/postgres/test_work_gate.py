@@ -63,6 +63,7 @@ def test_start_times_of_work(limit, work_seconds, expected_start_times):
             [("cutover", 0, 0.2), ("work", 0.05, 1), *[("cutover", 0.1, 0.2)] * 2],
             [0, 0.5, 0.1, 0.2],
         ),
+        ([("cutover", 0, 0.2)] * 2, [0, 0.06]),
         ([("work", 0, 3600), ("cutover", 1, 0.2)], [0, 3]),
         (
             [("cutover", 0, 3600), *[("cutover", 0.1, 3600)] * 2, ("work", 0.2, 1)],
@@ -70,7 +71,14 @@ def test_start_times_of_work(limit, work_seconds, expected_start_times):
         ),
         ([("work", 0, 2), ("cancelled cutover", 0.5, 1), ("work", 1, 1)], [0, None, 1.5]),
     ],
-    ids=["waits for work", "two at a time", "stalled work", "stalled cutovers", "cancellation"],
+    ids=[
+        "waits for work",
+        "two at a time",
+        "spacing",
+        "stalled work",
+        "stalled cutovers",
+        "cancellation",
+    ],
 )
 def test_cutover_excludes_other_work(requests, expected_start_times):
     assert measure_start_times(math.inf, requests) == expected_start_times

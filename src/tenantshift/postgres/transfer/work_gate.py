@@ -17,8 +17,13 @@ MAX_CUTOVER_SECONDS = 1.0
 """A longer cutover waits for something else than this server."""
 MAX_CUTOVER_COUNT = 2
 """A cutover mostly waits for round trips and commits, so a second one hardly prolongs it."""
+CUTOVER_SPACING_SECONDS = 0.06
+"""Two cutovers that start together would also reach each ledger commit together."""
 RECONNECTION_SECONDS = 0.1
 """After a cutover's end on this server, its clients still wait for their new connections."""
+
+_REMAINING_AFTER_SPACING = MAX_CUTOVER_SECONDS - CUTOVER_SPACING_SECONDS
+_TIMER_RESOLUTION_SECONDS = 0.001
 
 
 class WorkGate:
@@ -84,6 +89,8 @@ class WorkGate:
                     others = self._list_remaining_seconds(self._cutover_expiry_times.values())
                     if len(others) >= MAX_CUTOVER_COUNT:
                         delays.append(min(others))
+                    if (delay := max(others, default=0) - _REMAINING_AFTER_SPACING) > 0:
+                        delays.append(delay + _TIMER_RESOLUTION_SECONDS)
                     if not delays:
                         break
                     await self._cutover_wakeup.wait(max(delays))
