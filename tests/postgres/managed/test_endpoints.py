@@ -50,12 +50,13 @@ def test_visible_asynchronous_standby_needs_the_flag(create_cluster):
             assert expected in cluster.run_command("server", "add", "db-0", option).stderr
 
 
-def test_gateway_leaves_an_earlier_primary_that_still_runs(create_cluster):
+@pytest.mark.parametrize("paused_agent_count", [0, 2])
+def test_gateway_leaves_an_earlier_primary_that_still_runs(create_cluster, paused_agent_count):
     with run_managed_cluster(create_cluster, {"db-0": 17}, standby_count=1) as cluster:
         tenant = create_note_table(cluster, "db-0")
         old_primary = get_primary_instance(cluster, "db-0")
         url = cluster.get_tenants()[tenant]["connection_url"]
-        agents = [cluster.get_process(f"db-0-{index}") for index in range(2)]
+        agents = [cluster.get_process(f"db-0-{index}") for index in range(paused_agent_count)]
         with connect_to_tenant(cluster, tenant) as connection:
             connection.execute("INSERT INTO note VALUES (1)")
         wait_for_standbys(cluster, "db-0")
@@ -63,7 +64,8 @@ def test_gateway_leaves_an_earlier_primary_that_still_runs(create_cluster):
         for agent in agents:
             agent.pause()
         new_primary = old_primary.promote_standby()
-        assert_gateway_refuses(cluster, url)  # No agent has checked the new primary.
+        if agents:  # None has checked the new primary.
+            assert_gateway_refuses(cluster, url)
         for agent in agents:
             agent.resume()
 
@@ -110,6 +112,7 @@ def test_old_disk_behind_the_endpoint_serves_no_client(create_cluster):
         assert cluster.get_tenants()[moved]["server"] == "db-1"
 
 
+@pytest.mark.extended
 def test_stalled_standby_of_the_vendor_does_not_stop_the_ledger(create_cluster):
     """Its WAL sender is a superuser's, so the agent cannot disconnect it."""
     with run_managed_cluster(create_cluster, {"db-0": 17}, standby_count=1) as cluster:

@@ -70,6 +70,7 @@ def test_rebuild_replaces_version_16_with_18_under_traffic(create_cluster):
                 assert fetch_value(connection, "SHOW fsync") == "on"
 
 
+@pytest.mark.extended
 def test_unusable_endpoint_pauses_the_rebuild(create_cluster):
     with (
         run_managed_cluster(create_cluster, {"db-0": 17}, **FLEET) as cluster,
