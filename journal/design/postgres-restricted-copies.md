@@ -44,6 +44,9 @@ but can rewrite much of the database, so it is the second attempt.
 - **A round is not always one snapshot.** A table that is truncated after the snapshot reads as empty.
   A superuser's target does not notice, and the next round repairs it. Here it broke a foreign key, so
   that error now starts a new transfer.
+- **Following references level by level is quadratic.** One exchange in a linked list of 4,000 rows took 139 s.
+  After four levels, the whole table is now replaced.
+- **A table's suspensions were printed under the tenant's path,** and run without it. That refused every staged table with a trigger.
 - **The collations were probed before they existed,** and one that only an index uses would have been skipped.
 - **A function with a setting is not inlined.** Lending it a `search_path` made an index on a `STABLE` SQL function invalid.
 - **`tenantshift.accepted_differences` is a custom setting,** which only a superuser can store.

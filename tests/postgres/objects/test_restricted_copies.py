@@ -130,6 +130,28 @@ def test_last_round_runs_no_action_and_no_trigger(servers, versions, name):
     pair.assert_equal_on_source_version(versions)
 
 
+def test_resumed_copy_suspends_the_triggers_of_a_compared_table(servers, versions):
+    pair = RestrictedPair(servers, parse_case(FOREIGN_KEYS))
+    with resumed.interrupt_move(servers, pair, SOURCE, "stream"):
+        pair.write_to_both("UPDATE member SET team_id = 1 WHERE id = 100")
+    pair.assert_equal_on_source_version(versions)
+
+
+def test_exchange_in_a_linked_list_fits_into_a_round(servers, versions):
+    """One pass for each row of the list would exceed the test's timeout."""
+    setup = """-- setup
+    CREATE TABLE node (id int PRIMARY KEY, rank int UNIQUE,
+      previous_id int REFERENCES node ON DELETE CASCADE);
+    CREATE INDEX ON node (previous_id);
+    INSERT INTO node SELECT n, n, nullif(n - 1, 0) FROM generate_series(1, 20000) n"""
+    pair = RestrictedPair(servers, parse_case(setup))
+    with resumed.interrupt_move(servers, pair, SOURCE, "stream"):
+        pair.write_to_both(
+            "UPDATE node SET rank = -rank WHERE id < 3; UPDATE node SET rank = 3 + rank WHERE id < 3"
+        )
+    pair.assert_equal_on_source_version(versions)
+
+
 def test_index_sees_the_rows_of_its_own_round(servers, versions):
     pair = RestrictedPair(servers, parse_case(LOOKUPS))
     with pair.pause_before_freeze("stream") as operation_id:

@@ -4,12 +4,13 @@ The import therefore always equals one snapshot of the source, and an interrupti
 to undo. See journal/design/postgres-restricted-copies.md.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 
 import structlog
 
 from tenantshift.postgres.schema.settings import OwnerSettings, build_setting_statement
-from tenantshift.postgres.schema.tables import SqlTable, read_tables
+from tenantshift.postgres.schema.tables import ALL_ROWS, SqlTable, read_tables
 from tenantshift.postgres.sql.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.sql.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import row_queries
@@ -28,6 +29,8 @@ from tenantshift.postgres.transfer.restricted.write_order import WriteOrder
 from tenantshift.postgres.transfer.writer import add_quotes, format_source
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
+MAX_REFERENCE_DEPTH = 4
+"""A longer chain of rows, such as a linked list, is not followed. Its table is replaced."""
 WRITE_COUNT_QUERY = """
 SELECT pg_catalog.sum(pg_catalog.pg_stat_get_xact_tuples_inserted(oid)
     + pg_catalog.pg_stat_get_xact_tuples_updated(oid)
@@ -185,34 +188,35 @@ class PendingRound:
             (tables[add_quotes(parent)], tables[add_quotes(child)], condition)
             for parent, child, condition in await session.fetch_rows(_REFERENCES_QUERY)
         ]
-        is_complete = False
+        growth_counts, is_complete = Counter[int](), False
         while not is_complete:
             is_complete = True
-            for parent, child, condition in references:
+            for index, (parent, child, reference) in enumerate(references):
                 deleted = self._tables.get(add_quotes(parent.target_name))
-                if deleted and deleted.has_changes:
-                    is_complete &= not await self._replace_referencing_rows(
-                        deleted, child, condition
-                    )
+                if not (deleted and deleted.has_changes):
+                    continue
+                condition = (
+                    f"EXISTS (SELECT FROM (SELECT * FROM {format_source(parent)} t "
+                    f"WHERE {deleted.deletion_condition}) p WHERE {reference})"
+                )
+                is_whole = growth_counts[index] >= MAX_REFERENCE_DEPTH
+                if await self._replace_rows(child, ALL_ROWS if is_whole else condition):
+                    growth_counts[index] += 1
+                    is_complete = False
 
-    async def _replace_referencing_rows(
-        self, parent: PendingRows, table: SqlTable, reference: str
-    ) -> bool:
-        """Return whether `table` had any."""
+    async def _replace_rows(self, table: SqlTable, condition: str) -> bool:
+        """Return whether `table` had any further row that satisfies `condition`."""
         pending = await self.provide_rows(table)
-        parents = f"SELECT * FROM {format_source(parent.table)} t WHERE {parent.deletion_condition}"
-        condition = (
-            f"NOT {pending.deletion_condition} "
-            f"AND EXISTS (SELECT FROM ({parents}) p WHERE {reference})"
-        )
-        planning, query = self.build_read(pending.build_position_query(condition))
+        remaining = f"NOT {pending.deletion_condition} AND {condition}"
+        planning, query = self.build_read(pending.build_position_query(remaining))
         if not (rows := await fetch_fields(self._session, planning, query)):
             return False
         await self._session.execute(
             planning,
             f"INSERT INTO {pending.staging_name} {row_queries.format_column_list(table)} "
             f"SELECT {format_stored_values(table.columns)} FROM {format_source(table)} t "
-            f"WHERE {condition}",
+            f"WHERE {remaining}",
         )
         pending.has_new_rows = True
+        pending.is_cleared |= condition == ALL_ROWS
         return bool(pending.add_deletions(rows))

@@ -172,6 +172,7 @@ class RestrictedWriter(TargetWriter):
             case messages.VerifyTable():
                 check_result(step.subject, await self._hash_table(table), step.expected_digest)
             case messages.CompareRows():
+                await pending_round.provide_rows(table)  # Its statements need qualified names.
                 async with self._use_planning_path(session):
                     return await comparer.compare_rows(session, step, pending_round.delete_rows)
             case messages.RebuildIndexes(needs_patch=False):
