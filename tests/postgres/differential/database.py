@@ -94,6 +94,7 @@ class ScenarioDatabase:
         self._scenario = scenario
         self.superuser_conninfo = superuser_conninfo
         self.client_conninfo = make_conninfo(superuser_conninfo, dbname=scenario.tenant)
+        self.maintenance_login = {}  # The default is the superuser.
 
     def connect_as(self, role=":tenant_owner"):
         user = role.replace(":tenant", self._scenario.tenant)
@@ -129,7 +130,8 @@ class ScenarioDatabase:
         if is_stopped.is_set():
             return
         rng = random.Random(self._scenario.seed)
-        with open_connection(self.superuser_conninfo, dbname=self._scenario.tenant) as connection:
+        parameters = {"dbname": self._scenario.tenant, **self.maintenance_login}
+        with open_connection(self.superuser_conninfo, **parameters) as connection:
             while not is_stopped.wait(rng.random() * MAINTENANCE_INTERVAL_SECONDS):
                 try:
                     (name,) = rng.choice(connection.execute(_LIST_REWRITABLE_TABLES).fetchall())

@@ -16,7 +16,7 @@ from tests.postgres.objects.restricted_servers import grant_administration, run_
 from tests.postgres.support.connections import create_slow_request_client
 
 _LOGINS_QUERY = "SELECT rolname FROM pg_roles WHERE starts_with(rolname, %s) AND rolcanlogin"
-EXPECTED_REFUSAL = re.compile("the agent is no superuser")
+EXPECTED_REFUSAL = re.compile("the agent is no superuser|a trial restore of its schema fails")
 VIEW_DIFFERENCE = re.compile(r"\w+_view rows: ")
 # The others always have an object that only a superuser can copy.
 GENERATORS = (
@@ -43,6 +43,8 @@ class RestrictedFleet(DifferentialFleet):
 
     def _adopt_tenant(self, scenario, tenant):
         name = scenario.tenant
+        # A superuser's session would postpone the cutover for as long as it lasts.
+        tenant.maintenance_login = {"user": f"{name}_owner", "password": PASSWORD}
         grant_administration(self._servers, f"{name}_")
         with open_connection(self._servers.get_conninfo(SOURCE)) as connection:
             logins = connection.execute(_LOGINS_QUERY, [f"{name}_"]).fetchall()

@@ -25,7 +25,7 @@ SELECT to_jsonb(r) - 'oid',
     ARRAY(SELECT roleid::regrole || (to_jsonb(m) - '{oid,roleid,member,grantor}'::text[])::text
           FROM pg_auth_members m WHERE member = r.oid ORDER BY 1),
     ARRAY(SELECT member::regrole::text FROM pg_auth_members WHERE roleid = r.oid
-          AND member::regrole::text !~ '^tenantshift(_import_|$)' ORDER BY 1),
+          AND pg_get_userbyid(member) !~ '^tenantshift(_import_|$)' ORDER BY 1),
     (SELECT setconfig FROM pg_db_role_setting WHERE setrole = r.oid AND setdatabase = 0)
 FROM pg_authid r WHERE starts_with(rolname, %(role_prefix)s)
 """

@@ -147,7 +147,7 @@ def test_exchange_in_a_linked_list_fits_into_a_round(servers, versions):
     pair = RestrictedPair(servers, parse_case(setup))
     with resumed.interrupt_move(servers, pair, SOURCE, "stream"):
         pair.write_to_both(
-            "UPDATE node SET rank = -rank WHERE id < 3; UPDATE node SET rank = 3 + rank WHERE id < 3"
+            "UPDATE node SET rank = -rank WHERE id < 3;UPDATE node SET rank = 3 + rank WHERE id < 3"
         )
     pair.assert_equal_on_source_version(versions)
 
