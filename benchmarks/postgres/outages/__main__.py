@@ -156,6 +156,14 @@ class Benchmark:
             if all(item.has_write_after(recent_time) for item in self._clients):
                 return
 
+    def _wait_for_cutover(self) -> None:
+        def count_moves() -> int:
+            moves = self._admin.list_items("/v1/moves", include_finished="true")
+            return sum(move["phase"] == "succeeded" for move in moves)
+
+        initial_count = retry_while_unavailable(count_moves)
+        wait_until(lambda: count_moves() > initial_count, "a move succeeds without the gateway")
+
     async def _measure_fault(self, fault: str) -> float:
         for server in self._servers:
             await asyncio.to_thread(list_victims, self._cluster, fault, server)
@@ -166,6 +174,8 @@ class Benchmark:
             victims, start_time = await asyncio.to_thread(self._start_fault, fault, repairs)
             wall_time = time.time() - (time.monotonic() - start_time)
             await self._wait_for_writes(start_time, self._arguments.repair_seconds)
+            if fault == "gateway_lost":
+                await asyncio.to_thread(self._wait_for_cutover)
         finally:
             await asyncio.to_thread(repairs.close)
         await self._wait_for_writes(start_time, 600)

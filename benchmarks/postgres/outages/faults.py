@@ -12,7 +12,7 @@ from tenantshift.verification.polling import wait_until
 from tenantshift.verification.postgres import PostgresServers
 from tenantshift.verification.process import ClusterProcess
 
-FAULTS = ("primary_killed", "host_lost", "host_paused", "target_lost", "zone_lost")
+FAULTS = ("primary_killed", "host_lost", "host_paused", "target_lost", "zone_lost", "gateway_lost")
 
 _PRIMARY_QUERY = """
 SELECT count(*), bool_and(sync_state = 'quorum'), array_agg(application_name)
@@ -37,7 +37,9 @@ def list_victims(cluster: LocalCluster, fault: str, server: str) -> list[Cluster
     (index,) = wait_until(
         lambda: {find_primary_index(cluster, server)} - {None}, f"{server}'s standbys stream"
     )
-    if fault == "zone_lost":
+    if fault == "gateway_lost":
+        victims = cluster.get_processes("gateway")[:1]
+    elif fault == "zone_lost":
         victims = list_zone_processes(cluster, index)
     else:
         roles = "-postgres" if fault == "primary_killed" else "(-postgres|-etcd)?"
