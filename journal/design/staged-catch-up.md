@@ -37,7 +37,7 @@ What is lost is a second reading of the unchanged rows, which a direct move does
 | All of these | 1,214 to 872 | 608 to 283 |
 | Equal schemas share the fact that a search for rare objects finds none; the stamp hashes records instead of their text | About 90 fewer, from each query alone | |
 
-On the VMs, the first six shortened a server's cutovers from 41 to 26 s.
+On the VMs, the first six and overlapping cutovers shortened a server's cutovers from 41 to 26 s.
 
 A stamp can be forged, and three of the shared searches protect the restore from injected statements. So an analysis without a fingerprint of its own repeats them before it dumps.
 
@@ -58,7 +58,16 @@ Letting two cutovers overlap did not make it shorter: on the VMs the medians wer
 
 A tenant counted as idle if its rate was low when its export began, and then took no part in this. The probe's tenants were of that kind. Now any gateway session counts.
 
-On four shared cores for all processes, one run of 14 tenants then had a median of 164 ms and a longest pause of 234. A second, while the disk was saturated, had 315 and 392.
+With both changes, overlapping cutovers still lost. Each row is one pair of runs of 48 tenants on the same VMs, at commit `c6558047`.
+
+| Pause: median; p99, in ms. Then the seconds of all cutovers. | One at a time (kept) | Two at a time |
+|---|---|---|
+| Slow hosts | 243; 416. 55 s | 363; 725. 76 s |
+| Other hosts | 108; 186. 23 s | 163; 261. 29 s |
+| With at least four catch-ups at once, only in the second run | 151; 292. 35 s | 183; 321. 27 s |
+
+We had expected a cutover to wait mostly for round trips. But the waiting moves resume together, so in three local traces every cutover overlapped another, and both queued for the agent and the ledger.
+Starting them 60 ms apart did not prevent the overlap. The pause guard held in two of the three runs with one at a time.
 
 ## Staging
 

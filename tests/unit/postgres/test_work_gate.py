@@ -59,26 +59,12 @@ def test_start_times_of_work(limit, work_seconds, expected_start_times):
     ("requests", "expected_start_times"),
     [
         ([("work", 0, 2), ("cutover", 0.5, 0.2), ("work", 1, 1)], [0, 2, 2.3]),
-        (
-            [("cutover", 0, 0.2), ("work", 0.05, 1), *[("cutover", 0.1, 0.2)] * 2],
-            [0, 0.5, 0.1, 0.2],
-        ),
-        ([("cutover", 0, 0.2)] * 2, [0, 0.06]),
+        ([("cutover", 0, 0.2), ("work", 0.05, 1), ("cutover", 0.1, 0.2)], [0, 0.5, 0.2]),
         ([("work", 0, 3600), ("cutover", 1, 0.2)], [0, 3]),
-        (
-            [("cutover", 0, 3600), *[("cutover", 0.1, 3600)] * 2, ("work", 0.2, 1)],
-            [0, 0.1, 1, 2],
-        ),
+        ([("cutover", 0, 3600), ("cutover", 0.1, 3600), ("work", 0.2, 1)], [0, 1, 2]),
         ([("work", 0, 2), ("cancelled cutover", 0.5, 1), ("work", 1, 1)], [0, None, 1.5]),
     ],
-    ids=[
-        "waits for work",
-        "two at a time",
-        "spacing",
-        "stalled work",
-        "stalled cutovers",
-        "cancellation",
-    ],
+    ids=["waits for work", "one at a time", "stalled work", "stalled cutovers", "cancellation"],
 )
 def test_cutover_excludes_other_work(requests, expected_start_times):
     assert measure_start_times(math.inf, requests) == expected_start_times
@@ -92,10 +78,9 @@ def test_cutover_excludes_other_work(requests, expected_start_times):
             [("cutover", 0, 0.3), ("measurement", 0.05, 0), *[("catch-up", 0.1, 0)] * 2],
             [0, 0.3, 0.1, 0.3],
         ),
-        ([("cutover", 0, 0.3), ("cutover", 0.2, 0.3), ("measurement", 0.1, 0)], [0, 0.2, 0.5]),
-        ([("cutover", 0, 3600), ("cutover", 0.9, 3600), ("measurement", 0.1, 0)], [0, 0.9, 1.1]),
+        ([("cutover", 0, 3600), ("cutover", 0.5, 3600), ("measurement", 0.1, 0)], [0, 1, 1.1]),
     ],
-    ids=["no cutover", "one catch-up continues", "overlapping cutovers", "stalled cutovers"],
+    ids=["no cutover", "one catch-up continues", "stalled cutovers"],
 )
 def test_statements_yield_to_cutovers(requests, expected_start_times):
     assert measure_start_times(math.inf, requests) == expected_start_times

@@ -131,7 +131,7 @@ class OutgoingMove:
         await self._feeds.check_subscribers()
         may_cut_over = not (is_paused or had_failed_check)
         if may_cut_over:
-            # Few cutovers run at a time from `catch_up` on, so the first analysis precedes it.
+            # Cutovers run one at a time from `catch_up` on, so the first analysis precedes it.
             await source.wait_for_copy(report_progress, may_cut_over)
             with contextlib.suppress(*TRANSIENT_ERRORS):  # The second call reports them.
                 await self._prepare_access(source)
