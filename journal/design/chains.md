@@ -54,7 +54,7 @@ Modelled with `python -m benchmarks.planner.chains`: the real planner in virtual
 | 1,000, 95%, 30 min, 50 | No result | 21.6, 1.07 | 1.36 | |
 
 The row at 95% became slower on purpose. Drains within `--max-unavailable` could fill every server to 100% of its budget, for the whole campaign; with that rule the new model takes 20.5 h too.
-A large campaign now keeps a tenth of the free capacity for growth. A quarter, as extra drains kept before, would allow only 13 chains at 90%, instead of 15.
+A large campaign now keeps a tenth of the free capacity for growth. A quarter, as extra drains kept before, would allow only 12 chains at 90%, instead of 15.
 
 **Chains cannot reach 1.5 times the bound with a short hook.** The bound assumes that a server is half empty while it drains or fills, but a staged tenant occupies both servers throughout, which alone is a factor of 1.43.
 The capacity for growth adds 1.11, and the made chains' extra moves most of the rest. The 1.55 is a matter of rounding: 152 servers need 11 waves of 15 chains, and the last has two servers.
@@ -80,7 +80,7 @@ on one machine, the gaps after the staging, the last cutover and the conversion 
 
 | Overlap | Why not |
 |---|---|
-| Cutovers while the last tenants are copied | The first cutover needs `fsync` on, and its tenant then needs pacing. Copies into a busy server run at a third of the rate, or less. |
+| Cutovers while the last tenants are copied | The first cutover needs `fsync` on, and its tenant then needs pacing. Copies into a busy server run at about a third of the rate. |
 | Catch-ups during the sync | It saves at most the sync's 1 to 5 s, and the target would have to refuse their prepares meanwhile. |
 | The next source's copies during a conversion | The only empty server is the one that converts. Another target means a second move, which is what a made chain does. |
 | One target from several sources, so that their cutovers run in parallel | Each source then stays partly full for longer, which wastes the capacity that limits the chains. Calculated, a cycle would shrink by 15% at best. |

@@ -27,3 +27,19 @@ them too large for a server's free capacity: planning 1,000 servers at 95% then 
 
 The search starts from the total work divided by the deadline, which is the fewest concurrent drains. It simulates that, with as many spares as those drains need,
 and multiplies the count by the miss. `--max-unavailable` is the conversions' share of that count, plus a fifth. A bisection would find a slightly smaller count, but needs more simulations.
+
+## Against real runs
+
+Four real PostgreSQL servers of 16 small tenants on one machine, without traffic. One server was rebuilt first, and then the other three. Other work shared the cores, heavily in the last two rows.
+
+| Fleet | First server: assumed rates; real, s | Three servers: measured rates; real, s | Moves: forecast; real |
+|---|---|---|---|
+| With a spare | 24.8; 10.9 | 33.2; 29.9 | 59; 59 |
+| Without | 25.4; 24.1 | **54.4; 43.7** | 75; 76 |
+| With a spare | 24.8; 29.2 | 86.8; 78.9 | 65; 48 |
+| Without | 25.4; 61.7 | 133.2; 139.7 | 62; 62 |
+
+In the second row, other tests ran on the same cores during the first rebuild only, which may explain the miss. Assumed rates say little, so the output names the measured ones.
+
+The fleet with a spare needed only 48 moves. Its first run made 11 more in the refill, and the second's forecast had 17 more. The cause was not traced. The suspect is load that the seeding and
+the moves themselves had left in the 60 s window of an otherwise idle fleet, which is known issue M15.

@@ -131,4 +131,5 @@ A first price counted overload like any other deviation, and refused to lower a 
 more often: 14 of 100 new fleets moved tenants in a second `rebalance`, instead of 7. Those that remain mostly find a better placement that the first search had missed.
 
 A small, nearly full fleet had needed 137 moves for 32 tenants. That did not reproduce in the simulated region: 36 generated fleets without a spare, with up to 102% of the
-capacity that one drain allows, took 1.4 to 2.0 moves per tenant.
+capacity that one drain allows, took 1.4 to 2.0 moves per tenant. After these changes, four real PostgreSQL servers with 32 tenants, five of them with writers, took 48 moves.
+Their budgets were 20% above what three servers need. With 8%, the campaign was blocked at its third server, because the last tenant fitted only after a swap, which drains do not plan.
