@@ -186,9 +186,9 @@ def test_drain_reads_few_inventories_although_most_servers_are_above_their_share
 @pytest.mark.xfail(reason="known issue M20", strict=True, raises=AssertionError)
 def test_drain_swaps_two_tenants_to_free_capacity_for_its_last_one():
     fleet, inventories = create_fleet(
-        create_server("a", [(0, 40)], 100),
+        create_server("a", [(0, 34)], 100),
         create_server("b", [(0, 35), (0, 35)], 100),
-        create_server("c", [(0, 20), (0, 50)], 100),
+        create_server("c", [(0, 31), (0, 39)], 100),
     )
     _, outcome = simulate_operation(fleet, inventories, lambda run: run.run_drain(["a"]))
     assert outcome.blocked_reason is None
