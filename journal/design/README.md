@@ -51,6 +51,7 @@
 - [Failover without the control plane](autonomy.md)
 - [The slowest requests at peak traffic](peak-traffic.md)
 - [What an idle member costs](idle-cost.md)
+- [Dense servers and large regions](dense-servers.md)
 
 ## Routing and tools
 

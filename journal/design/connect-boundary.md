@@ -100,7 +100,23 @@ resumes, it compares its own boundary with the roles that have arrived since.
 
 The guess was that a campaign is not affected, because its roles arrive while the target is empty. One run with 1,000 active tenants refuted that. After the target's agents had changed roles,
 the last 12 tenants had to enter a server with 988 active ones. The target kept inspecting grants, and finished with about one role in 19 s. Eight moves waited at once, so each reached
-its 60 s without progress and rolled back, up to five times before the run was stopped. This is M19. [The measurement](../measurements/postgres-rebuild-time.md#at-the-limits) has the setup.
+its 60 s without progress and rolled back, up to five times before the run was stopped. This was M19. [The measurement](../measurements/postgres-rebuild-time.md#at-the-limits) has the setup.
+
+Each request held the role lock for 2 s of inspections, so the fourth in the queue exceeded the source's timeout of 5 s. A database that one attempt had found unchanged was also inspected
+by the next, if it had been used meanwhile.
+
+| Change | Effect |
+|---|---|
+| Inspections run in the background, and all imports share one queue | No lock is held, and a request ends after 2 s with a wait, which never rolls a move back. |
+| An import keeps each result until its roles have changed | It inspects no database twice. |
+| A session that has ended without a write is no change, and the activity is read again just before an inspection | Only the databases with a session or a write are inspected. |
+
+So an arrival inspects at most `max_connections` databases, plus those for which a client has paid a backend start itself. The number of tenants no longer bounds that work, but it is large on a saturated server.
+`benchmarks.postgres.busy_target` drains 48 tenants to 1,000 residents with 100 requests/s, on four cores that their logins nearly saturate. The old code made 32 moves in 120 s, and the first two changes 48 in 109 s.
+On a much busier machine, two later runs made 16 moves in 120 s, with and without the third change. No run rolled back, so the benchmark reproduces the slowness but not the timeouts. A test with a blocked inspection covers those.
+
+Evidence that is independent of a tenant's row writes would remove the rest. The WAL has it, but reading an import's WAL costs about as much as 100 inspections, by estimate. Dirty catalog buffers
+and file times have it too, but need `pg_buffercache` and a superuser. Neither was built.
 
 ## What was removed
 
