@@ -66,7 +66,9 @@ class PrimaryLease:
         get_endpoint: Callable[[], ServerEndpoint],
         get_parameters: Callable[[], Mapping[str, str]],
         primary: PrimaryIdentity,
+        has_tenants: Callable[[], bool] = lambda: True,
     ) -> None:
+        self._has_tenants = has_tenants
         self._network = network
         self._get_endpoint = get_endpoint
         self._get_parameters = get_parameters
@@ -194,10 +196,10 @@ class PrimaryLease:
             self._extend(start_time - reply.age_seconds)
 
     async def _renew_directly(self) -> None:
-        """Keep clients served while no agent answers."""
+        """Keep clients served while no agent answers. A server that is being converted has none."""
         await self._is_late.wait()
         renewed_at = max(self.expiry - PRIMARY_LEASE_SECONDS, self._required_since)
-        if get_boot_time() - renewed_at > DIRECT_RENEWAL_AGE_SECONDS:
+        if get_boot_time() - renewed_at > DIRECT_RENEWAL_AGE_SECONDS and self._has_tenants():
             try:
                 await self._commit_until_agents_renew()
             except psycopg.Error as error:

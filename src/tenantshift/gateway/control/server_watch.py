@@ -85,7 +85,11 @@ class WatchedPrimary:
         self.quotas = QuotaRenewer(context.gateway, state, get_endpoint, watch.call_agent)
         self.standby_leases = StandbyLeases(state.start_time, get_endpoint, watch.call_agent)
         self.lease = PrimaryLease(
-            context.network, get_endpoint, context.get_lease_parameters, state
+            context.network,
+            get_endpoint,
+            context.get_lease_parameters,
+            state,
+            lambda: bool(watch.tenants),
         )
         self.probe = ReachabilityProbe(get_endpoint().name, state.host, state.port)
         name = f"probing {state.host}:{state.port}"
@@ -233,7 +237,8 @@ class ServerWatch:
                 address, request, REPLY_TIMEOUT_SECONDS
             )
             self._polls[address].add_done_callback(partial(self._finish_poll, request, address))
-        await self.next_round.wait(None if self._serving_address else OUTAGE_INTERVAL_SECONDS)
+        outage_seconds = OUTAGE_INTERVAL_SECONDS if self.tenants else WATCH_INTERVAL_SECONDS
+        await self.next_round.wait(None if self._serving_address else outage_seconds)
 
     def _finish_poll(
         self, request: WatchCopies, address: str, poll: asyncio.Future[WatchReply]
