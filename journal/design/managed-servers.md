@@ -73,6 +73,28 @@ a restart. A record in the earlier instance was rejected, because the operator d
 | Users of Cloud SQL's console have `CREATEROLE` | Its manual. A move never grants that, so they must exist on the target. |
 | The names of reserved logins, and the rule about `rds_iam` | From memory, and not confirmed |
 
+## Speed
+
+The target was the script's time, and it is missed. One server of 12 tenants with 600 tables moved to a spare, under 100 requests/s. All processes shared 4 cores
+and a disk with other work, at a load average of 130 to 200. The runs alternated, and a third pair did not finish in time.
+
+| Seconds | Moves | Conversion | All, with the last checkpoint |
+|---|---|---|---|
+| tenantshift | 90, 58 | 119, 28 | 249, 95 |
+| The plain script, as a superuser | 41, 33 | 15, 8 | 74, 70 |
+
+A restricted target [uses no template](postgres-restricted-copies.md), so each move runs the script's restore, and also verifies it. The hook removes the
+moved databases, which the script has dropped during its moves. Neither cause was measured by itself.
+
+## The fault matrix
+
+The 154 cases ran once, six at a time on 4 overloaded cores. No write was lost, and no case had two writers. Ten failed:
+
+- Six rolled back after a paused agent of the target had timed out for 60 s. The standby check used a new `ServerClient` for each attempt, so it never tried the other
+  agent. That bug did not depend on the role. The six pass since its fix.
+- Three exceeded the 5 s bound for a paused agent, with 5.1 to 5.4 s. In a second run two passed, and one took 5.6 s. With a superuser that case took 3.8 s in one run. The cause is not known.
+- One rolled back twice, and passed in a third run. In the run that was examined, the test took 85 s to replace the target's synchronous standby, and a move ends after a minute.
+
 ## Found by the tests
 
 - PostgreSQL 18.6 has `output_plugin_libraries`, which only a superuser can set. Each streamed move off such a server rolled back. Its default lists `test_decoding`.
