@@ -24,7 +24,7 @@ class TenantModel:
         self._gateway_count = gateway_count
         self._slowdown, self._expires_at = 1.0, 0.0
         self.stream = SimpleNamespace(is_started=True, change_count=10 * write_rate)
-        self.copied_row_count = self.round_count = 0
+        self.rows, self.round_count = SimpleNamespace(row_count=0), 0
         self.recopied_keyless_tables = []
         self.last_round_seconds = 10.0
         self.idle_seconds = 0.0
@@ -44,8 +44,8 @@ class TenantModel:
         return self._gateway_count
 
     async def copy_changes(self):
-        backlog_count = self.stream.change_count - self.copied_row_count
-        self.copied_row_count = self.stream.change_count
+        backlog_count = self.stream.change_count - self.rows.row_count
+        self.rows.row_count = self.stream.change_count
         self.round_count += 1
         self.last_round_seconds = self._fixed_seconds + backlog_count / COPY_RATE
         for _ in range(round(self.last_round_seconds / TICK_SECONDS)):
@@ -59,7 +59,7 @@ def catch_up(model, may_cut_over=True, attempt_count=1):
     async def run_attempts():
         move = SimpleNamespace(max_write_pause_ms=5000, strategy=Strategy.STREAM)
         throttle, error = TenantThrottle(model, CopyId("acme", 1)), None
-        policy = CatchUp(move, model, throttle, None, lambda: may_cut_over)
+        policy = CatchUp(move, model, model, throttle, None, lambda: may_cut_over)
         await policy.copy_changes()
         for _ in range(attempt_count):
             model.slowdowns = [1.0]
