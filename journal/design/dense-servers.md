@@ -13,7 +13,7 @@ Each adoption listed all databases, and read the roles of its own twice, with 46
 | A server that no tenant has left reads no roles | Removes the two costliest queries, 61% of the statements' time |
 | Repeated queries on the maintenance database are prepared | Not measured alone |
 
-With 500 databases, `tenant adopt` went from 23.4 s and 20.8 CPU-seconds to 1.6 s and 3.2. With 4,000 it took 19 s, beside 31 other servers on the same cores.
+With 500 databases, `tenant adopt` went from 23.4 s and 20.8 CPU-seconds to 1.6 s and 3.2. With 4,000 it took 16 s and 32 CPU-seconds.
 Two ledger commits for each database remain, one after another. They were on tmpfs and without a standby here.
 
 ## `doctor` and dry runs
@@ -37,6 +37,9 @@ So the login alone is a tenth of the baseline's CPU time. Two thirds of the stat
 | Keep the results of databases without writes | Not built. It speeds up only a second run, and only for idle tenants. |
 | More than eight sessions at once | Not built. It helps only a server with more idle cores, and a refused session now counts as a closed database. |
 
+`doctor` is linear: it took 156 CPU-ms for each of 500 databases, and 151 for each of 4,000. The dry run of 4,000 ended after 4 s, so it cannot have checked them. Its target shared their nearly full
+tmpfs, which probably limited the plan.
+
 A larger fault appeared with real schemas and another major version. The target cached its trial restore by fingerprint and search path, and the path had the owner's name in
 place of `"$user"`. So no two tenants shared a trial. The path now omits that schema if it does not exist. For six tenants of 600 tables, the target's CPU time fell from 41 to 5.6 s.
 Each further tenant costs about 0.8 CPU-seconds.
@@ -50,7 +53,7 @@ The agent read `pg_stat_database` for every database each second, updated every 
 and then the statistics of the databases with a session or a recent load, and of 100 others in turn. The digest is still one scan of that catalog. The price: with 4,000 databases, the
 load and files of a tenant whose sessions all fall between two samples are seen up to 40 s late. Role changes never depended on these tasks, because each login asks the server.
 
-With 500 databases and autovacuum suspended, the two agents went from 0.033 to 0.026 cores, and PostgreSQL from 0.023 to 0.016. The agent's periodic tasks and their intervals are unchanged.
+With 500 databases and autovacuum suspended, the two agents went from 0.033 to 0.026 cores, and PostgreSQL from 0.023 to 0.016. With 4,000 they took 0.034 and 0.019. The agent's periodic tasks and their intervals are unchanged.
 
 I expected the agents to dominate an idle test fleet. For a server with a standby, its three etcd members took 60% of the CPU time, half of it for their supervisors' checks, and the agents 11%.
 A healthy member is now checked once a second instead of four times. The noise hid that change's own gain. PostgreSQL's autovacuum starts a worker for each database every minute, which
