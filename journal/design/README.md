@@ -29,6 +29,7 @@
 - [Detecting the restore of an existing etcd cluster](existing-etcd.md)
 - [Bottlenecks on the way to the whole fleet](fleet-scale.md)
 - [Connections in a large region](connections.md)
+- [Dense servers and large regions](dense-servers.md)
 - [Overload](overload.md)
 - [Campaigns on many machines](fleet-runs.md)
 
@@ -51,7 +52,6 @@
 - [Failover without the control plane](autonomy.md)
 - [The slowest requests at peak traffic](peak-traffic.md)
 - [What an idle member costs](idle-cost.md)
-- [Dense servers and large regions](dense-servers.md)
 
 ## Routing and tools
 
