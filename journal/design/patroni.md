@@ -79,6 +79,8 @@ clients would read old data. And in a new etcd cluster, a joining member often s
 Patroni exits if its first member does not answer. That is the timeout of etcd's `publish`. The first guess,
 concurrent joins, was wrong. The second, that the member's snapshot swallows its own proposal, is unconfirmed.
 
+[Failing over in seconds](fast-failover.md) removes the wait for the lock among three or more instances.
+
 ## Direct clients of an old disk
 
 Only PgBouncer checked a restarted primary. A direct client could write to an old disk until an agent
