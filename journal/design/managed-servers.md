@@ -98,4 +98,5 @@ The 154 cases ran once, six at a time on 4 overloaded cores. No write was lost, 
 ## Found by the tests
 
 - PostgreSQL 18.6 has `output_plugin_libraries`, which only a superuser can set. Each streamed move off such a server rolled back. Its default lists `test_decoding`.
+- After a crash of a target, the temporary tables of its import's login stayed in `pg_shdepend`. The tenant's next move carried that login, and its target then dropped it as unused.
 - Reading `doctor`'s defaults from a new session, for both kinds of server, missed an `ALTER SYSTEM` before its reload. A superuser reads the files again.

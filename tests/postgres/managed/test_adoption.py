@@ -10,8 +10,17 @@ from tests.postgres.support.connections import (
     fetch_value,
     get_primary_instance,
     list_databases,
+    wait_for_problem,
 )
 from tests.postgres.support.managed_servers import grant_role_administration
+
+
+def test_unknown_disk_space_is_a_problem_only_without_a_byte_budget(cluster):
+    assert cluster.run_json("status")["problems"] == []
+    cluster.run_json("server", "set", "db-1", "--byte-budget=0")
+    wait_for_problem(cluster, "disk space .* Next: run `tenantshift server set --byte-budget`")
+    cluster.run_json("server", "set", "db-1", f"--byte-budget={100 << 30}")
+    wait_until(lambda: not cluster.run_json("status")["problems"], "the problem has ended")
 
 
 def test_adopted_tenant_is_served_and_released(cluster):

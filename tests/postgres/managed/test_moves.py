@@ -4,7 +4,12 @@ import pytest
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.managed.tenants import PASSWORD, adopt_tenant, supply_password
-from tests.postgres.support.connections import connect_to_server, connect_to_tenant, fetch_value
+from tests.postgres.support.connections import (
+    connect_to_server,
+    connect_to_tenant,
+    fetch_value,
+    get_primary_instance,
+)
 from tests.postgres.support.managed_servers import grant_role_administration, run_managed_cluster
 from tests.postgres.support.writers import check_writers
 
@@ -115,6 +120,23 @@ def test_groups_and_a_shared_login_move_with_their_tenants(cluster):
     for tenant in (first, second):
         with connect_to_tenant(cluster, tenant, user="analyst", password="rotated") as connection:
             assert fetch_value(connection, "SELECT body FROM note") == "first"
+
+
+def test_temporary_table_of_a_crashed_import_login_does_not_stop_a_move(cluster):
+    tenant, login = adopt_tenant(cluster), "tenantshift_import_0123456789abcdef"
+    instance = get_primary_instance(cluster, "db-0")
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        connection.execute(
+            f"CREATE ROLE {login} IN ROLE {tenant}; GRANT {login} TO tenantshift WITH ADMIN TRUE, "
+            f"INHERIT FALSE, SET FALSE; SET ROLE {login}; CREATE TEMPORARY TABLE staging (id int)"
+        )
+        connection.execute("RESET ROLE; CHECKPOINT")
+        instance.kill()
+    instance.start()
+    connect_to_tenant(cluster, tenant, password=PASSWORD).close()
+
+    assert login not in str(cluster.run_json("tenant", "roles", tenant))
+    cluster.run_json("move", tenant, "--to=db-1")
 
 
 def test_vendor_session_postpones_the_cutover(cluster):

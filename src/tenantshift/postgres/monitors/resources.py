@@ -171,11 +171,13 @@ class ResourceMonitor:
             yield from disk.list_problems()
         server, limits = self._driver.server, self._driver.ledger.state.limits
         instance = f"PostgreSQL at {server.host}:{server.port}"
-        if self._disk_error and not (limits and limits.byte_budget):
+        # A new server's first measurement precedes its limits.
+        if self._disk_error and limits and not limits.byte_budget:
+            alternative = "install `df` on its host, or " * server.capabilities.is_superuser
             yield Problem(
                 kind="disk_space_unknown",
                 message=f"the free disk space of {instance} is unknown: {self._disk_error}",
-                next_step="install `df` on its host, or run `tenantshift server set --byte-budget`",
+                next_step=f"{alternative}run `tenantshift server set --byte-budget`",
             )
         if limits:
             used_count = self._driver.get_usage().file_count

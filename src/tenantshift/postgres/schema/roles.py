@@ -98,7 +98,8 @@ WHERE roleid = parent.oid
 OFFSET 0
 """
 
-# users: the roles that the database names, and their members.
+# users: the roles that the database names, and their members. After a crash, it can still have the
+#     temporary tables of an import's login, which no move carries.
 # clients: the roles that were seen connecting to it, or that the operator has listed. They stay
 #     after a NOLOGIN, so that no target admits them.
 # readers: the roles that can read or write every database.
@@ -110,6 +111,8 @@ users(oid) AS (
     SELECT datdba FROM db
     UNION SELECT refobjid FROM pg_shdepend
         WHERE dbid = (SELECT oid FROM db) AND refclassid = 'pg_authid'::regclass
+            AND refobjid <> ALL(ARRAY(SELECT oid FROM pg_roles
+                WHERE starts_with(rolname, '{INTERNAL_ROLE_PREFIX}import_')))
     UNION SELECT refobjid FROM pg_shdepend
         WHERE dbid = 0 AND classid = 'pg_database'::regclass AND objid = (SELECT oid FROM db)
     UNION SELECT setrole FROM pg_db_role_setting WHERE setdatabase = (SELECT oid FROM db)
