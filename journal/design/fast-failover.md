@@ -75,4 +75,39 @@ PostgreSQL exits if a signal ends the last part of that command, and a shell may
 `tests/model/fast_failover.py` adds ticks and leases to the model of promotions. It finds a stale read if the promotion does not wait, waits one tick less, or
 does not count from the standby's last WAL. It also checks that `choose_successor` never names a standby that another voter would refuse.
 
-@@RESULTS
+It covers a false suspicion with two further faults among two instances, and with none among three. The extended test's one further fault among three did not finish in 25 minutes
+on a busy machine, and two need over 5 GB. The untimed model and a seeded test on real processes cover those.
+
+## Results
+
+[Performance](../../docs/performance.md#postgresql-failovers) has the final figures. The same benchmark on 4 cores of a shared machine, before any change, had these gaps in one or two runs:
+21.4 and 22.3 s after a kill, 26.6 and 27.9 s for a lost host, 28.3 and 31.9 s for a paused one, 23.5 and 28.1 s for a target, and 28.5 s for a zone. That version of it began to count up to 0.5 s late.
+
+These are the seconds from the fault, in one run each on 3 saturated cores.
+
+| Step | Killed | Host lost |
+|---|---|---|
+| Both standbys have lost the primary. | 1.2 | 3.2 |
+| One has the lock. | 1.5 | 3.4 |
+| Its Patroni has noticed that. | 1.8 | 4.3, after its timeout on the lost etcd member |
+| The leases have ended, and the promotion is requested. | 4.1 | 5.1 |
+| It accepts writes. | 4.2 | 5.4 |
+| An agent serves it. | 4.8 | 6.4 |
+| The slowest tenant commits. | 5.4 | 7.6 |
+
+So the kill misses its 5 s in half of the runs. The lease takes 4 s, and the rest is mostly logins, which compete with the campaign for CPU time.
+
+With two instances under a user's Patroni, a switchover's first commit took 3.1 to 4.9 s after the promotion request, against 2.7 to 11.8 s for Patroni alone, all on saturated cores. It had taken 11 and 14 s.
+With three, saturated cores raised the added time to about 2 s. A server of two that `up` starts was not measured.
+
+## Overload
+
+The first attempt wrote 4 MiB for each `fsync`, so that etcd needed seconds for a write, and the clients got 1% of their peak. No standby suspected the running primary. But after
+about 5 minutes etcd let the lock expire, and Patroni failed to take it again and demoted the primary. That is the known issue O41, and does not involve the new detection.
+With 1 MiB for each `fsync`, the clients got 2% of their peak, their longest gap was 23 s, and an hour passed without a demotion or promotion.
+
+## Wrong measurements
+
+- The benchmark first read the clock after it had injected the fault, which hid 0.3 to 0.5 s.
+- It then stopped a zone's processes one after another, each after a search of the process table that competed with the clients for the interpreter lock. That took up to 15 s, and gave gaps of 10 and 12 s.
+- It repeats a run whose gap is short, because the failed primary may have had no tenant. `gateway_lost` therefore never ends once the clients have moved to their fallback gateway, and checks no rows.
