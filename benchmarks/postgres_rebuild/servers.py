@@ -1,7 +1,6 @@
 """Finds the PostgreSQL instances of the benchmark's fleet, on one machine or on several."""
 
 import argparse
-import contextlib
 import json
 import re
 from collections import defaultdict
@@ -19,13 +18,14 @@ REPLAY_TIMEOUT_SECONDS = 900
 def _query_instance(conninfo: str, statements: tuple[str, ...]) -> object:
     """Repeats the statements after a conflict with a standby's replay."""
     while True:
-        with (
-            contextlib.suppress(psycopg.errors.SerializationFailure),
-            psycopg.connect(conninfo, autocommit=True) as connection,
-        ):
-            for statement in statements:
-                cursor = connection.execute(statement)
-            return cursor.fetchone()[0] if cursor.description else None
+        try:
+            with psycopg.connect(conninfo, autocommit=True) as connection:
+                for statement in statements:
+                    cursor = connection.execute(statement)
+                return cursor.fetchone()[0] if cursor.description else None
+        except psycopg.OperationalError as error:  # That of a login has no SQLSTATE.
+            if "conflict with recovery" not in str(error):
+                raise
 
 
 class ServerDirectory:
