@@ -161,3 +161,21 @@ def test_busy_statement_of_another_tenant_does_not_stop_the_handoff(cluster):
         finally:
             connection.cancel()
             connection.pgconn.finish()
+
+
+def test_foreign_keys_that_a_superuser_has_restored_keep_their_order(cluster):
+    """That restore creates the keys in the order of their names, and renames their triggers."""
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    with connect_to_tenant(cluster, tenant) as connection:
+        connection.execute(
+            r"""CREATE TABLE account (id int PRIMARY KEY);
+            CREATE TABLE post (id int REFERENCES account);
+            CREATE TABLE "o'dd\.""name" (id int REFERENCES account);
+            CREATE TABLE comment (id int REFERENCES account)"""
+        )
+    query = """SELECT array_agg(tgconstrrelid::regclass::text ORDER BY tgname) FROM pg_trigger
+        WHERE tgrelid = 'account'::regclass AND tgtype = 9"""
+    for server in (SELF_HOSTED, "db-1"):
+        cluster.run_json("move", tenant, f"--to={server}")
+        with connect_to_tenant(cluster, tenant) as connection:
+            assert fetch_value(connection, query) == ["post", '"o\'dd\\.""name"', "comment"]

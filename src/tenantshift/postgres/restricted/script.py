@@ -7,6 +7,7 @@ trigger, rule or foreign key has to be suppressed. The inventory verifies the re
 import re
 from typing import NamedTuple
 
+from tenantshift.postgres.restricted.foreign_key_order import FOREIGN_KEY, sort_foreign_keys
 from tenantshift.postgres.schema import amendments, corrections
 from tenantshift.postgres.schema.foreign_keys import TRIGGER_ORDER_PATTERN
 from tenantshift.postgres.schema.script import (
@@ -41,10 +42,6 @@ _OMITTED = _compile(b"(?:%s|%s)" % (amendments.ACTIVATION_PATTERN, TRIGGER_ORDER
 _AUTHORIZATION = _compile(rb"(?:RE)?SET (SESSION AUTHORIZATION)")
 _SCHEMA_CREATION = _compile(rb"CREATE SCHEMA (%s);" % IDENTIFIER)
 _PRIVILEGE = _compile(rb"(?:GRANT|REVOKE|ALTER DEFAULT|SET SESSION|SET ROLE) ")
-_FOREIGN_KEY = _compile(
-    rb"ALTER TABLE (?:ONLY )?%s\s+ADD CONSTRAINT %s FOREIGN KEY"
-    % (QUALIFIED_NAME.pattern, IDENTIFIER)
-)
 _TABLE_CORRECTION = _compile(rb"ALTER (?:SEQUENCE|TABLE ONLY|DOMAIN) ")
 _INDEX = _compile(rb"CREATE (?:UNIQUE )?INDEX ")
 _USES_FUNCTIONS = _compile(
@@ -111,17 +108,17 @@ def _follows_rows(statement: bytes) -> bool:
     return address[0] in _LATER_CATALOGS or is_index or bool(_PRIVILEGE.match(statement))
 
 
-def _order_foreign_keys(statements: list[bytes]) -> list[bytes]:
-    """Their triggers fire in the order of their names, which end with the text of an OID."""
+def _order_foreign_keys(statements: list[bytes], ending: bytes) -> list[bytes]:
     others, keys, end_index = list[bytes](), dict[str, list[bytes]](), 0
     group = others
     for statement in statements:
-        if (address := find_entry_address(statement)) and _FOREIGN_KEY.match(statement):
+        if (address := find_entry_address(statement)) and FOREIGN_KEY.match(statement):
             group, end_index = keys.setdefault(str(address[1]), []), len(others)
         elif address and (address[0] or _PRIVILEGE.match(statement)):
             group = others
         group.append(statement)
-    ordered = [statement for _, group in sorted(keys.items()) for statement in group]
+    groups = sort_foreign_keys([keys[oid] for oid in sorted(keys)], ending)
+    ordered = [statement for group in groups for statement in group]
     return [*others[:end_index], *ordered, *others[end_index:]]
 
 
@@ -129,7 +126,7 @@ def build_restore_scripts(dump: bytes, ending: bytes) -> RestoreScripts:
     """`ending` is the last entry of a `SchemaDefinition`, and `dump` has the others."""
     statements = list(split_statements(dump))
     first_index = next((i for i, s in enumerate(statements) if _follows_rows(s)), len(statements))
-    before, after = statements[:first_index], _order_foreign_keys(statements[first_index:])
+    before, after = statements[:first_index], _order_foreign_keys(statements[first_index:], ending)
     schemas = [match[1] for match in map(_SCHEMA_CREATION.match, before) if match]
     privilege_index = next(
         (i for i, s in enumerate(after) if find_entry_address(s) and _PRIVILEGE.match(s)),
