@@ -1,6 +1,7 @@
 """A server's databases are closed although `ALTER DATABASE` fails for one of them."""
 
 import contextlib
+from types import SimpleNamespace
 from urllib.parse import quote
 
 import psycopg
@@ -11,6 +12,7 @@ from tenantshift.postgres.fencing.closed_databases import STALE_PRIMARY, admit_c
 from tenantshift.postgres.fencing.hba_rules import set_rejected_databases
 from tenantshift.postgres.fencing.legacy_markers import remove_replication_blocks
 from tenantshift.postgres.fencing.write_fence import Fence
+from tenantshift.postgres.sql.capabilities import SUPERUSER_CAPABILITIES
 from tenantshift.postgres.sql.hosts import build_connection_parameters, connect_with_timeout
 from tenantshift.postgres.sql.quoting import quote_identifier
 from tenantshift.verification.polling import wait_until
@@ -218,7 +220,8 @@ async def test_login_block_of_an_earlier_release_ends_with_its_own_reason(instan
         await STALE_PRIMARY.open_databases(session)
         if owner == "held_copy":
             assert not is_open(instance, "locked")
-            await Fence(session, "locked").remove_login_block()
+            server = SimpleNamespace(execute=session.execute, capabilities=SUPERUSER_CAPABILITIES)
+            await Fence(server, "locked").remove_login_block()
 
         settings = await session.fetch_rows("SELECT setconfig FROM pg_db_role_setting")
     assert settings == [(["work_mem=8192"],)]
