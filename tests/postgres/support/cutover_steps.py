@@ -57,4 +57,4 @@ def assert_move_succeeds(cluster, tenant, operation):
 def assert_write_gap(writers, max_seconds, case):
     gap_seconds = writers.get_longest_gap_seconds()
     print(f"longest write gap: {gap_seconds:.2f} s {case}")
-    assert gap_seconds <= max_seconds
+    assert gap_seconds <= max_seconds, f"a write gap of {gap_seconds:.2f} s exceeds {max_seconds=}"
