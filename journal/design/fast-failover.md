@@ -110,4 +110,4 @@ With 1 MiB for each `fsync`, the clients got 2% of their peak, their longest gap
 
 - The benchmark first read the clock after it had injected the fault, which hid 0.3 to 0.5 s.
 - It then stopped a zone's processes one after another, each after a search of the process table that competed with the clients for the interpreter lock. That took up to 15 s, and gave gaps of 10 and 12 s.
-- It repeats a run whose gap is short, because the failed primary may have had no tenant. `gateway_lost` therefore never ends once the clients have moved to their fallback gateway, and checks no rows.
+- It repeats a run whose gap is short, because the failed primary may have had no tenant. `gateway_lost` at first did so too, and never ended once the clients had moved to their fallback gateway. Its six measured runs therefore checked no rows.

@@ -85,7 +85,8 @@ class Benchmark:
             faults = [fault for fault in self._arguments.faults if fault != "overload"]
             async with run_in_background(self._repeat_campaigns()):
                 for fault in faults * self._arguments.run_count:
-                    while (gap_seconds := await self._measure_fault(fault)) < MIN_GAP_SECONDS:
+                    min_seconds = 0 if fault == "gateway_lost" else MIN_GAP_SECONDS
+                    while (gap_seconds := await self._measure_fault(fault)) < min_seconds:
                         pass
                     gaps[fault].append(gap_seconds)
         for item in self._clients:

@@ -29,6 +29,7 @@ from tests.postgres.support.connections import (
     get_password,
     get_primary_instance,
     get_sql_ports,
+    is_primary_instance,
     list_instances,
     open_library_client,
     promote_standby,
@@ -132,6 +133,15 @@ def partition_processes(packet_filter, isolated, others, direction="both"):
         packet_filter.heal_partitions()
 
 
+def wait_for_demotions(cluster):
+    """A direct connection can reach a superseded primary until its Patroni has stopped it."""
+
+    def count_primaries(server):
+        return sum(is_primary_instance(cluster, item) for item in list_instances(cluster, server))
+
+    wait_until(lambda: set(map(count_primaries, SERVERS.values())) == {1}, "one primary remains")
+
+
 def wait_for_route(cluster, tenant, instance):
     (port,) = get_sql_ports(cluster, instance.name).values()
     url = f"postgresql://tenant_owner@{get_gateway_address(cluster)}/{tenant}"
@@ -154,6 +164,8 @@ def test_partition_during_cutover(
             with pause_move_at(cluster, tenant, step) as operation:
                 partition.enter_context(partition_processes(packet_filter, *sides, direction))
             time.sleep(FAULT_SECONDS)
+        cluster.wait_for_operation(operation.id)
+        wait_for_demotions(cluster)
         assert_move_ends(cluster, tenant, operation)
 
     case = f"{isolated} {others} {direction} {step}"
