@@ -25,7 +25,7 @@ A plot of latency beside each VM's stolen CPU time shows the cause better.
 | Second | A source on quiet hosts: idle, staging and cutovers | None | 19, 21 and 23 |
 | Second | Its target during the cutovers; after the rebuild | None | **35**; 22 |
 
-So a source's bulk work adds 10% to 20%, and a busy host multiplies the p99 by up to five. The suspects were the source's CPU, its checkpoints and its drops.
+So a source's bulk work added 10% to 20% here, and up to 70% in later runs, while a busy host multiplies the p99 by up to five. The suspects were the source's CPU, its checkpoints and its drops.
 Lower priorities for the copy's backends were not tried: there was little to gain, and the same backends run the steps of the pause.
 
 ## What was ours
@@ -68,6 +68,11 @@ After those changes, each pair below ran on the same VMs. A cell has the median 
 | Third set | 163, 261; 29 | 108, 186; 23 | |
 
 Opening the TLS connection to the target before the activation would save an estimated 13 ms. It was not built, because a gateway does not know the target until then.
+
+## The result
+
+At commit `0075ec48`, six of twelve runs held every guard, against one before. The latency guard held in seven, and the pause guard of `stream` in three of six; two of its misses were by 10 ms.
+The two worst ratios, 5.8 and 6.2, were on targets whose primary lost 28% and 25% of its CPU time during the cutovers. A ratio of 2.3 occurred on quiet hosts, so the margin is still too small.
 
 ## What the benchmark got wrong
 

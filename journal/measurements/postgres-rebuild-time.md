@@ -174,7 +174,61 @@ Each server was filled at 0.45 tenants/s, as with two servers, so the chains sca
 
 - The first run stopped at 812 staged tenants with the disk 44% full, because staged bytes also counted as still to be written. That is fixed.
 - In the second, the target's agents changed roles while its primary did not answer. After 988 tenants, no move succeeded in the last 90 s of observation, and the other 12 had rolled back up to five times each, because
-  `ProvideAccess` timed out. The target was inspecting the grants of its databases. The likely cause is that each new login inspects every database with recent activity, under one lock. It is
-  open, as M19, and has no test yet.
+  `ProvideAccess` timed out. The target was inspecting the grants of its databases. The likely cause is that each new login inspects every database with recent activity, under one lock. It has
+  [since been fixed](../design/connect-boundary.md#the-targets-own-tenants).
 
 **One machine** is a poor stand-in for this job. With all loop devices on one disk, the target's `syncfs` raised the source's p99 9 times, and erasing a server took 40 s instead of 11.
+
+## After the shorter catch-ups
+
+Commit `0075ec48`, with two servers of 48 tenants, a spare and 400 requests/s, and the same reductions. This is the quietest of three runs: no VM lost over 2% of its CPU time.
+[The run with 16 chains](postgres-region.md#sixteen-chains) is the largest, and has a real tail.
+
+**The rebuild took 244 s. The limit is 41 s**, or 6 times less: 96 tenants x 0.43 s of replay on one standby at a time. All 24 cores would need 8 s.
+
+| Phase | The first server, s | The second, s | Median duration, s |
+|---|---|---|---|
+| Staging | 86 | 198 | 77 |
+| Sync | 88 | 200 | 1 |
+| Cutovers | 117 | 230 | 30 |
+| Conversion | 130 | 244 | 13 |
+
+| Single requests, ms | Median | p99 | Before the rebuild |
+|---|---|---|---|
+| Reads | 7 | 17 | 7; 15 |
+| Writes | 12 | 38 | 13; 34 |
+| Write pause, 96 moves | 153 | **307** | A probe's p99 without a move was 47. |
+| Staging one tenant; its catch-up | 11,600; 2,000 | | |
+
+In the 227 s until 90% of the moves had switched, as the mean of a primary and its standby:
+
+| The machine's server was | Share of the time | Computing | Sending | On disk | Stolen | Waiting | For what it waited |
+|---|---|---|---|---|---|---|---|
+| Without a move | 36% | 11% | 1% | 1% | 0% | 86% | Its turn |
+| A target, staging | 23% | 58% | 2% | 1% | 1% | 38% | The primary is 87% busy. The standby replays in one process. |
+| A source, staging | 22% | 29% | 2% | 2% | 1% | 66% | The target |
+| A source, cutovers | 8% | 39% | 2% | 2% | 0% | 57% | The queue of pauses |
+| A target, cutovers | 8% | 19% | 1% | 1% | 0% | 78% | The source |
+| Being converted | 2% | 47% | 1% | 1% | 0% | 51% | `initdb` and Patroni |
+| All | 100% | 29% | 2% | 1% | 1% | 67% | |
+
+**Why the last was last.** It waited 130 s for its target, which was the first server. Its own fill was of ordinary length.
+
+These hosts were slower than those of the earlier runs. On comparable ones, commit `966fdb4b` took 278 and 310 s, with 12.4 CPU-seconds for a move instead of 10.2, and 45 to 53 s of cutovers
+instead of 30. Those runs did not alternate with these.
+
+**What stands in the way is the target primary's CPU during staging**, which is now 63% of the time and has not changed. Its backends take 3.1 CPU-seconds for a tenant: `COPY` 0.6, reading back 0.3,
+and about 0.2 each for the fingerprint, the tables' descriptions, `CREATE DATABASE`, the indexes and the change of owner. No statement has more than a fifth, and the tunnel takes about 0.4 cores.
+For Redmine, whose staging takes 15 s, the 48 serial pauses and the conversion are 70% of the time.
+
+### Earlier comparisons that were not repeated
+
+These are of commit `966fdb4b` or shortly before it, on faster hosts. Each of three seeds had its own VMs.
+
+| 600 tables, seconds | tenantshift | Compared with |
+|---|---|---|
+| Commit `b920ad37` | 210, 304, 210 | 511, 567, 440 |
+| The plain script | The same | 401, 467, 345 |
+| The script with `fsync` off | The same | 281, 282, 285. It took 314 and 358 for differing schemas, 126 and 130 for Zabbix, and 55 and 59 for Redmine. |
+| A drain of 24 tenants into two busy servers, against `b920ad37` | 45, 61, 51 | 46, 61, 56 |
+| With `fsync = "on"`, on other VMs | 275, 251, 276 | |

@@ -40,7 +40,7 @@ The round trip was about 4 ms. Two runs shared their VMs, and two runs of one ch
 | Into the median server, tenants/s | 0.36, 0.38 | |
 | CPU time that the worst VM lost | 45%, 30% | 20%, 35% |
 
-The single chain was unlucky with its hosts, so it flatters the comparison. Against the 0.39 tenants/s of a later commit on quieter hosts, 16 chains reached 56% and 75%.
+The single chain was unlucky with its hosts, so it flatters the comparison. Against the 0.39 tenants/s of a later commit on quieter hosts, 16 chains reached 56% and 74%.
 A server is filled about as fast as in one chain, and the orchestrator used 0.4 cores. The loss is the slowest of 16 chains:
 
 | First run | Half, s | 90%, s | All, s | The last |
