@@ -13,6 +13,8 @@ MUTATIONS = {
     "losses": (lost_server, "fence_server", lambda *_: asyncio.sleep(0)),
     "double-rollbacks": (FleetView, "describe_unconfirmed_servers", lambda *_, **__: None),
 }
+FIRST_SEEDS = {"losses": [], "double-rollbacks": [406, 2314, 2406]}
+"""Seeds that have caught a mutation that only about one schedule in 300 reaches."""
 
 
 def run_schedule(name, seed):
@@ -20,7 +22,7 @@ def run_schedule(name, seed):
     create_fleet(seed).run_scenario(run_scenario)
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", [0, 1, 2, 406])
 @pytest.mark.parametrize("name", MUTATIONS)
 def test_superseded_copy_takes_no_write(name, seed):
     run_schedule(name, seed)
@@ -30,5 +32,5 @@ def test_superseded_copy_takes_no_write(name, seed):
 def test_mutation_is_caught(name, monkeypatch):
     monkeypatch.setattr(*MUTATIONS[name])
     with pytest.raises(ViolationError, match="superseded writer"):
-        for seed in range(100):
+        for seed in (*FIRST_SEEDS[name], *range(100)):
             run_schedule(name, seed)

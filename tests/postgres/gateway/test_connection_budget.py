@@ -110,10 +110,14 @@ def test_new_agent_withholds_a_silent_gateways_connections(cluster, transactions
     with pause_processes([silent.find_process()]):
         agent.kill()
         second = transactions.start_transactions(OTHER_GATEWAY, BUDGET)
-        transactions.wait_within_budget(
-            lambda: get_usage(cluster).get("withheld_count") == 38 and count_started(second) == 10,
-            "the other gateway has the rest of the budget",
-        )
+
+        def has_rest():
+            """The silent gateway can also have idle backends, from logins that nobody awaited."""
+            withheld_count = get_usage(cluster).get("withheld_count", 0)
+            counts = withheld_count + count_started(second), transactions.count_backends()
+            return withheld_count >= 38 and counts == (BUDGET, BUDGET)
+
+        transactions.wait_within_budget(has_rest, "the other gateway has the rest of the budget")
         silent.kill()
     cluster.start()
     transactions.wait_within_budget(

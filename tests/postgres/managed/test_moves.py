@@ -179,3 +179,17 @@ def test_foreign_keys_that_a_superuser_has_restored_keep_their_order(cluster):
         cluster.run_json("move", tenant, f"--to={server}")
         with connect_to_tenant(cluster, tenant) as connection:
             assert fetch_value(connection, query) == ["post", '"o\'dd\\.""name"', "comment"]
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="M22", raises=AssertionError, strict=True)
+def test_partitioned_table_with_several_foreign_keys_moves(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    with connect_to_tenant(cluster, tenant) as connection:
+        connection.execute(
+            """CREATE TABLE account (id int PRIMARY KEY);
+            CREATE TABLE post (z int REFERENCES account, a int REFERENCES account)
+                PARTITION BY RANGE (z);
+            CREATE TABLE other_post PARTITION OF post DEFAULT"""
+        )
+    assert cluster.run_command("move", tenant, "--to=db-1").returncode == 0

@@ -1,10 +1,12 @@
 """The main job on real PostgreSQL servers."""
 
+import time
 from pathlib import Path
 
 import psutil
 import pytest
 
+from tenantshift.launcher.reinstallation import ABSENCE_SECONDS
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support.connections import (
@@ -91,11 +93,13 @@ def test_reinstallation_waits_for_an_instance_that_restarts(create_cluster):
     cluster.get_process("db-0-postgres-1").kill()
     (cluster.directory / "stopped").touch()
     path = Path(cluster.get_process("db-0-postgres-0").data_directory, "installation.json")
-    wait_until(lambda: path.exists() and '"ended_incarnation":1' in path.read_text(), "it erases")
+    time.sleep(ABSENCE_SECONDS + 2)  # One of two instances is no majority, so it keeps its data.
+    assert not (path.exists() and '"ended_incarnation":1' in path.read_text())
 
     cluster.get_process("db-0-postgres-1").start()
 
     cluster.assert_operation_reaches(operation_id, "succeeded")
+    assert '"ended_incarnation":1' in path.read_text()
 
 
 def test_failed_hook_runs_again_while_postgres_is_down(create_cluster):

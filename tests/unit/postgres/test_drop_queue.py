@@ -1,11 +1,14 @@
 import asyncio
 
 from tenantshift.postgres.lifecycle.drop_queue import BATCH_SIZE, DropQueue
+from tenantshift.postgres.sql.capabilities import SUPERUSER_CAPABILITIES
 from tenantshift.postgres.sql.session import SqlError
 
 
 class FakeServer:
     """Also serves as its own usage tracker."""
+
+    capabilities = SUPERUSER_CAPABILITIES
 
     def __init__(self):
         self.running_counts = []

@@ -1,6 +1,7 @@
 """What clients see of a lost primary. The new primary is the same instance at another address."""
 
 import asyncio
+import contextlib
 
 import psycopg
 import pytest
@@ -91,6 +92,16 @@ def test_session_between_transactions_keeps_its_state(proxy, fail_over):
     assert client.execute(PID_QUERY, prepare=True).fetchone() != pid
     queries = "SHOW work_mem", READ_USER, "EXECUTE listed"
     assert [fetch_value(client, query) for query in queries] == ["7MB", "42", 5]
+
+
+@pytest.mark.xfail(reason="W23", raises=AssertionError, strict=True)
+def test_setting_that_a_view_has_changed_is_not_lost(proxy):
+    tenant, client = connect_session(proxy, "CREATE VIEW options AS TABLE pg_settings")
+    wait_until_saved(proxy)
+    client.execute("UPDATE options SET setting = '7777' WHERE name = 'work_mem'")
+    fail_over_silently(proxy, tenant)
+    with contextlib.suppress(psycopg.errors.AdminShutdown):
+        assert fetch_value(client, "SHOW work_mem") == "7777kB"
 
 
 def test_statement_during_the_promotion_is_held(proxy, executor):
