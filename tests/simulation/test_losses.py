@@ -22,7 +22,7 @@ def run_schedule(name, seed):
     create_fleet(seed).run_scenario(run_scenario)
 
 
-@pytest.mark.parametrize("seed", [0, 1, 2, 406])
+@pytest.mark.parametrize("seed", [0, 1, 2, *FIRST_SEEDS["double-rollbacks"]])
 @pytest.mark.parametrize("name", MUTATIONS)
 def test_superseded_copy_takes_no_write(name, seed):
     run_schedule(name, seed)

@@ -115,7 +115,7 @@ def test_new_agent_withholds_a_silent_gateways_connections(cluster, transactions
             """The silent gateway can also have idle backends, from logins that nobody awaited."""
             withheld_count = get_usage(cluster).get("withheld_count", 0)
             counts = withheld_count + count_started(second), transactions.count_backends()
-            return withheld_count >= 38 and counts == (BUDGET, BUDGET)
+            return 38 <= withheld_count < BUDGET and counts == (BUDGET, BUDGET)
 
         transactions.wait_within_budget(has_rest, "the other gateway has the rest of the budget")
         silent.kill()

@@ -36,7 +36,7 @@ def tenant(cluster):
 )
 def test_fault_during_cutover(request, cluster, tenant, step, fault_target, action):
     if (step, fault_target, action) == ("gateway.before_resume", "target-agent", "pause"):
-        long_gap = pytest.RaisesExc(AssertionError, match="a write gap of 5")
+        long_gap = pytest.RaisesExc(AssertionError, match=r"a write gap of 5\.[0-5]")
         request.applymarker(pytest.mark.xfail(reason="O42", raises=long_gap))
     matrix.test_fault_during_cutover(request, cluster, tenant, step, fault_target, action)
 
